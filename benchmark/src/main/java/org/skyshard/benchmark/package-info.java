@@ -1,0 +1,2 @@
+/** The survey day benchmark. */
+package org.skyshard.benchmark;

@@ -1,0 +1,2 @@
+/** The skyshard command. */
+package org.skyshard.cli;

@@ -1,0 +1,2 @@
+/** RPC, metadata, leases, placement and repair. */
+package org.skyshard.cluster;

@@ -1,0 +1,21 @@
+package org.skyshard.common.chunk;
+
+import java.util.function.Supplier;
+
+/** One visit to one chunk, shared by the threads that execute its slices. */
+public interface ChunkData {
+    /** Returns a partitioned table's rows in order-29 HEALPix order, or a child table's rows in parent order. */
+    TableData getTable(String table);
+
+    /** Returns a partitioned table's rows that lie outside the chunk and within the overlap margin. */
+    TableData getOverlap(String table);
+
+    /**
+     * Returns parent row count + 1 offsets: the children of parent row i are rows {@code [offsets[i], offsets[i + 1])}.
+     * The rows from the last offset on are orphans, ordered by parent ID with NULLs last.
+     */
+    int[] getChildOffsets(String childTable);
+
+    /** Returns the value for the key, computed once in this visit: for example, a neighbor index. */
+    <T> T getShared(Object key, Class<T> type, Supplier<T> supplier);
+}

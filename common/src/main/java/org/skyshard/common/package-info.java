@@ -1,0 +1,2 @@
+/** Types, column vectors, errors and sky geometry. */
+package org.skyshard.common;

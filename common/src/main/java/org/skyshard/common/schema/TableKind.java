@@ -1,0 +1,13 @@
+package org.skyshard.common.schema;
+
+/** How a table's rows are distributed. */
+public enum TableKind {
+    /** Stored in the chunk of its position; has a unique, non-NULL ID and a valid position. */
+    PARTITIONED,
+    /** Stored in the chunk of its parent row. */
+    CHILD,
+    /** Stored whole on every worker. */
+    REPLICATED,
+    /** Supplied with one query: an upload or a TAP_SCHEMA table. */
+    ATTACHED
+}

@@ -1,0 +1,13 @@
+package org.skyshard.common.vector;
+
+import java.util.List;
+
+/** Rows in columnar form. Whoever produces a batch states whether its arrays are reused. */
+public record Batch(int rowCount, List<ColumnVector> columns) {
+    /** The usual row count, at which a query's working columns fit the L2 cache. Batches may be larger. */
+    public static final int TARGET_ROW_COUNT = 4096;
+
+    public ColumnVector getColumn(int index) {
+        return columns.get(index);
+    }
+}

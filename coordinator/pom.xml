@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.skyshard</groupId>
+    <artifactId>skyshard</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skyshard-coordinator</artifactId>
+  <description>Admission, jobs, stage scheduling and releases.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.skyshard</groupId>
+      <artifactId>skyshard-planner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.skyshard</groupId>
+      <artifactId>skyshard-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

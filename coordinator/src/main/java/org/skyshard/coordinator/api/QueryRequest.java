@@ -1,0 +1,14 @@
+package org.skyshard.coordinator.api;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.skyshard.common.schema.AttachedTable;
+
+/**
+ * A query to run.
+ *
+ * @param user the authenticated user, or the name that stands for anonymous users
+ * @param rowLimit the greatest number of rows to return (MAXREC)
+ * @param uploads tables named {@code TAP_UPLOAD.name}
+ */
+public record QueryRequest(String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads) {}

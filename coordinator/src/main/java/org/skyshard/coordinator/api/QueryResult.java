@@ -1,0 +1,24 @@
+package org.skyshard.coordinator.api;
+
+import java.util.List;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.BatchSource;
+
+/** A complete result. Reading can still fail if its parts become unreachable; the caller then breaks the connection. */
+public interface QueryResult extends AutoCloseable {
+    /** Returns the name of the release that the query saw; empty if none is published. */
+    String getRelease();
+
+    List<ColumnSchema> getColumns();
+
+    long getRowCount();
+
+    /** Returns true if the request's row limit removed rows. */
+    boolean isOverflow();
+
+    /** Streams the rows with read-ahead. Every call, on any coordinator, gives the same batches in the same order. */
+    BatchSource openRows();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,2 @@
+/** Admission, jobs, stage scheduling and releases. */
+package org.skyshard.coordinator;

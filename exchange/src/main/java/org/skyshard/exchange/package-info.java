@@ -1,0 +1,2 @@
+/** Partial results, the chunk ledger and the shuffle. */
+package org.skyshard.exchange;

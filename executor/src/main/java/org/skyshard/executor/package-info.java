@@ -1,0 +1,2 @@
+/** Vectorized expressions, aggregates and operators. */
+package org.skyshard.executor;

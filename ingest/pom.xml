@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.skyshard</groupId>
+    <artifactId>skyshard</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skyshard-ingest</artifactId>
+  <description>File readers, the catalog generator and partitioning.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.skyshard</groupId>
+      <artifactId>skyshard-exchange</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

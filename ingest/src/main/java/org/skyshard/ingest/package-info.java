@@ -1,0 +1,2 @@
+/** File readers, the catalog generator and partitioning. */
+package org.skyshard.ingest;

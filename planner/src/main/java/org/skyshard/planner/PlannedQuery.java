@@ -1,0 +1,14 @@
+package org.skyshard.planner;
+
+import java.util.List;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.plan.QueryPlan;
+
+/** A plan and its result columns, which have unique names and keep the units, UCDs and descriptions of their sources. */
+public record PlannedQuery(QueryPlan plan, List<ColumnSchema> columns, Mode mode) {
+    public enum Mode {
+        EXECUTE,
+        EXPLAIN,
+        EXPLAIN_ANALYZE
+    }
+}

@@ -1,0 +1,2 @@
+/** ADQL parsing, optimization and stage planning. */
+package org.skyshard.planner;

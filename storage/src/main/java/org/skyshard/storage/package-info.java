@@ -1,0 +1,2 @@
+/** Chunk files, indexes and release manifests. */
+package org.skyshard.storage;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.skyshard</groupId>
+    <artifactId>skyshard</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skyshard-tap</artifactId>
+  <description>The TAP service, result formats and the web console.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.skyshard</groupId>
+      <artifactId>skyshard-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Tests on clusters of real processes. */
+package org.skyshard.testing;

@@ -1,0 +1,2 @@
+/** Convoys and lookups. */
+package org.skyshard.worker;
