@@ -179,6 +179,7 @@
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
             <failOnMissingSources>false</failOnMissingSources>
+            <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
             <binaryMavenPlugins>
               <binaryMavenPlugin>
                 <groupId>io.grpc</groupId>

@@ -1,0 +1,73 @@
+package org.skyshard.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Decides which partial results count, so that each planned unit of work (a chunk, a partition or an input file)
+ * contributes exactly once however often it runs. Not thread-safe.
+ *
+ * @param <P> a partial result, or a reference to one
+ */
+public final class ChunkLedger<P> {
+    private record Entry<P>(RoaringBitmap units, P partial) {}
+
+    private final RoaringBitmap plannedUnits;
+    private final RoaringBitmap acceptedUnits = new RoaringBitmap();
+    private final List<Entry<P>> entries = new ArrayList<>();
+
+    public ChunkLedger(RoaringBitmap plannedUnits) {
+        this.plannedUnits = plannedUnits.clone();
+    }
+
+    /** Accepts the partial if its units are all planned and none is accepted yet; otherwise rejects it whole. */
+    public boolean accept(RoaringBitmap units, P partial) {
+        if (units.isEmpty() || !plannedUnits.contains(units) || RoaringBitmap.intersects(acceptedUnits, units)) {
+            return false;
+        }
+        acceptedUnits.or(units);
+        entries.add(new Entry<>(units.clone(), partial));
+        return true;
+    }
+
+    /** Removes the matching partials and returns their units, which are missing again. */
+    public RoaringBitmap revoke(Predicate<P> isLost) {
+        RoaringBitmap revokedUnits = new RoaringBitmap();
+        entries.removeIf(entry -> {
+            boolean lost = isLost.test(entry.partial());
+            if (lost) {
+                revokedUnits.or(entry.units());
+            }
+            return lost;
+        });
+        acceptedUnits.andNot(revokedUnits);
+        return revokedUnits;
+    }
+
+    public boolean isComplete() {
+        return getAcceptedCount() == getPlannedCount();
+    }
+
+    public int getPlannedCount() {
+        return plannedUnits.getCardinality();
+    }
+
+    public int getAcceptedCount() {
+        return acceptedUnits.getCardinality();
+    }
+
+    public RoaringBitmap getAcceptedUnits() {
+        return acceptedUnits.clone();
+    }
+
+    public RoaringBitmap getMissingUnits() {
+        return RoaringBitmap.andNot(plannedUnits, acceptedUnits);
+    }
+
+    /** Returns the accepted partials in the order of their acceptance. */
+    public List<P> getPartials() {
+        return entries.stream().map(Entry::partial).toList();
+    }
+}
