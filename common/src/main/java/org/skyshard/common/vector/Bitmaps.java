@@ -22,4 +22,40 @@ public final class Bitmaps {
     public static void set(long[] bitmap, int row) {
         bitmap[row >>> 6] |= 1L << row;
     }
+
+    /** ORs {@code count} bits of the source into the target, a word at a time. */
+    public static void orRange(long[] source, int sourceRow, long[] target, int targetRow, int count) {
+        int copied = 0;
+        while (copied < count) {
+            int from = sourceRow + copied;
+            int to = targetRow + copied;
+            int bitCount = Math.min(count - copied, 64 - Math.max(from & 63, to & 63));
+            target[to >>> 6] |= (source[from >>> 6] >>> from & -1L >>> -bitCount) << to;
+            copied += bitCount;
+        }
+    }
+
+    /** ORs the source bits at {@code rows[offset, offset + count)} into the target; row -1 gives {@code missingBit}. */
+    public static void orRows(
+            long @Nullable [] source,
+            boolean missingBit,
+            int[] rows,
+            int offset,
+            long[] target,
+            int targetRow,
+            int count) {
+        long missing = missingBit ? 1 : 0;
+        int index = 0;
+        while (index < count) {
+            int wordIndex = (targetRow + index) >>> 6;
+            int end = Math.min(count, index + 64 - ((targetRow + index) & 63));
+            long word = 0;
+            for (; index < end; index++) {
+                int row = rows[offset + index];
+                long bit = row < 0 ? missing : source == null ? 0 : source[row >>> 6] >>> row & 1;
+                word |= bit << (targetRow + index);
+            }
+            target[wordIndex] |= word;
+        }
+    }
 }

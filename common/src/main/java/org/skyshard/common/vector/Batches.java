@@ -1,0 +1,91 @@
+package org.skyshard.common.vector;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+
+/** Copies and conversions of batches. */
+public final class Batches {
+    private Batches() {}
+
+    /** Returns a batch of Java rows, whose values {@link ColumnBuilder#appendObject} accepts. */
+    public static Batch fromRows(List<DataType> types, List<? extends List<? extends @Nullable Object>> rows) {
+        BatchBuilder builder = new BatchBuilder(types);
+        for (List<? extends @Nullable Object> row : rows) {
+            builder.appendObjects(row.toArray());
+        }
+        return builder.build();
+    }
+
+    /** As {@link #fromRows}, with an array for each row. */
+    public static Batch of(List<DataType> types, @Nullable Object[]... rows) {
+        BatchBuilder builder = new BatchBuilder(types);
+        for (@Nullable Object[] row : rows) {
+            builder.appendObjects(row);
+        }
+        return builder.build();
+    }
+
+    /** Returns the rows as {@link ColumnVector#getObject} gives them. Not for inner loops. */
+    public static List<List<@Nullable Object>> toRows(Batch batch) {
+        List<List<@Nullable Object>> rows = new ArrayList<>(batch.rowCount());
+        for (int row = 0; row < batch.rowCount(); row++) {
+            List<@Nullable Object> values = new ArrayList<>(batch.columns().size());
+            for (ColumnVector column : batch.columns()) {
+                values.add(column.getObject(row));
+            }
+            rows.add(values);
+        }
+        return rows;
+    }
+
+    /** Returns a copy that shares nothing with the source. */
+    public static Batch copy(Batch source) {
+        return transform(source, source.rowCount(), column -> Vectors.copyRange(column, 0, source.rowCount()));
+    }
+
+    /** See {@link Vectors#slice}. */
+    public static Batch slice(Batch source, int firstRow, int count) {
+        return transform(source, count, column -> Vectors.slice(column, firstRow, count));
+    }
+
+    /** See {@link Vectors#gather}. */
+    public static Batch gather(Batch source, int[] rows, int offset, int count) {
+        return transform(source, count, column -> Vectors.gather(column, rows, offset, count, null));
+    }
+
+    public static Batch concatenate(List<DataType> types, List<Batch> batches) {
+        BatchBuilder builder = new BatchBuilder(types);
+        builder.reserve(
+                Math.toIntExact(batches.stream().mapToLong(Batch::rowCount).sum()));
+        batches.forEach(builder::append);
+        return builder.build();
+    }
+
+    /** Reads the source to its end, without closing it. */
+    public static List<Batch> readAll(BatchSource source) {
+        List<Batch> batches = new ArrayList<>();
+        for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+            batches.add(batch);
+        }
+        return batches;
+    }
+
+    /** See {@link Vectors#getByteSize}. */
+    public static long getByteSize(Batch batch) {
+        long bytes = 0;
+        for (ColumnVector column : batch.columns()) {
+            bytes += Vectors.getByteSize(column, batch.rowCount());
+        }
+        return bytes;
+    }
+
+    private static Batch transform(Batch source, int rowCount, UnaryOperator<ColumnVector> function) {
+        ColumnVector[] columns = new ColumnVector[source.columns().size()];
+        Arrays.setAll(columns, index -> function.apply(source.getColumn(index)));
+        return new Batch(rowCount, Arrays.asList(columns));
+    }
+}
