@@ -13,11 +13,25 @@ public interface RowBatch {
 
     /**
      * Returns a column whose values are defined at the selected rows; other rows hold arbitrary values, though always
-     * valid dictionary codes. Queries that share an expression receive the same object.
+     * valid dictionary codes. Its arrays may hold another column once this query has consumed the batch, so a vector
+     * never identifies a column: {@link #getColumnKey} does.
      */
     ColumnVector getColumn(int index);
 
-    /** Returns true if the column is defined at every row, so that values derived from it can be shared. */
+    /** Returns a column that need be defined only at {@code rows}, a subset of the selection. */
+    default ColumnVector getColumn(int index, Selection rows) {
+        return getColumn(index);
+    }
+
+    /**
+     * Returns an object that is the same for all queries whose column has the same expression, for use in the keys of
+     * {@link #getShared}; or null if this batch shares nothing.
+     */
+    default @Nullable Object getColumnKey(int index) {
+        return null;
+    }
+
+    /** After {@link #getColumn}, returns true if the column is defined at every row, so that derived values can be shared. */
     default boolean isFullyDefined(int index) {
         return false;
     }

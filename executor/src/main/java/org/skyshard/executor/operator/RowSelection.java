@@ -1,0 +1,162 @@
+package org.skyshard.executor.operator;
+
+import java.util.Arrays;
+import org.skyshard.common.vector.Bitmaps;
+
+/** A reusable selection that owns its arrays and converts between its representations on first use. */
+public final class RowSelection implements Selection {
+    private static final long[] NO_WORDS = {};
+    private static final int[] NO_ROWS = {};
+    /** The number of indexes that conversion writes at once, and so may write beyond the last one. */
+    private static final int UNROLL_COUNT = 4;
+
+    private long[] bitmap = NO_WORDS;
+    private int[] rows = NO_ROWS;
+    private int rowCount;
+    private int count;
+    private boolean hasBitmap = true;
+    private boolean hasRows = true;
+
+    public static RowSelection createAll(int rowCount) {
+        return new RowSelection().setAll(rowCount);
+    }
+
+    public RowSelection setAll(int batchRowCount) {
+        boolean unchanged = count == rowCount && rowCount == batchRowCount;
+        rowCount = batchRowCount;
+        count = batchRowCount;
+        if (!unchanged) {
+            hasBitmap = false;
+            hasRows = false;
+        }
+        return this;
+    }
+
+    /** Selects a copy of the first {@code selectedCount} row indexes, which are ascending and distinct. */
+    public RowSelection setRows(int[] selectedRows, int selectedCount, int batchRowCount) {
+        rowCount = batchRowCount;
+        count = selectedCount;
+        reserveRows();
+        System.arraycopy(selectedRows, 0, rows, 0, selectedCount);
+        hasRows = true;
+        hasBitmap = false;
+        return this;
+    }
+
+    /** Selects a copy of the bitmap, ignoring its bits from {@code batchRowCount} on. */
+    public RowSelection setBitmap(long[] source, int batchRowCount) {
+        int wordCount = reserveBitmap(batchRowCount);
+        System.arraycopy(source, 0, bitmap, 0, wordCount);
+        return completeBitmap(wordCount);
+    }
+
+    /** Selects the rows of {@code source} whose bits are set in {@code mask}. The source may be this object. */
+    public RowSelection setIntersection(Selection source, long[] mask, int batchRowCount) {
+        long[] words = source.getBitmap();
+        int wordCount = reserveBitmap(batchRowCount);
+        for (int word = 0; word < wordCount; word++) {
+            bitmap[word] = words[word] & mask[word];
+        }
+        return completeBitmap(wordCount);
+    }
+
+    /** Selects the rows of {@code source} whose bits are clear in {@code mask}. The source may be this object. */
+    public RowSelection setDifference(Selection source, long[] mask, int batchRowCount) {
+        long[] words = source.getBitmap();
+        int wordCount = reserveBitmap(batchRowCount);
+        for (int word = 0; word < wordCount; word++) {
+            bitmap[word] = words[word] & ~mask[word];
+        }
+        return completeBitmap(wordCount);
+    }
+
+    @Override
+    public int getCount() {
+        return count;
+    }
+
+    @Override
+    public long[] getBitmap() {
+        if (!hasBitmap) {
+            int wordCount = reserveBitmap(rowCount);
+            if (count == rowCount) {
+                Arrays.fill(bitmap, 0, wordCount, -1L);
+                clearTail(wordCount);
+            } else {
+                Arrays.fill(bitmap, 0, wordCount, 0);
+                for (int index = 0; index < count; index++) {
+                    Bitmaps.set(bitmap, rows[index]);
+                }
+            }
+            hasBitmap = true;
+        }
+        return bitmap;
+    }
+
+    @Override
+    public int[] getRows() {
+        if (!hasRows) {
+            reserveRows();
+            if (count == rowCount) {
+                for (int row = 0; row < count; row++) {
+                    rows[row] = row;
+                }
+            } else {
+                convertBitmapToRows();
+            }
+            hasRows = true;
+        }
+        return rows;
+    }
+
+    private void convertBitmapToRows() {
+        int[] output = rows;
+        int wordCount = Bitmaps.getWordCount(rowCount);
+        int position = 0;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = bitmap[word];
+            int firstRow = word << 6;
+            int end = position + Long.bitCount(bits);
+            for (; position < end; position += UNROLL_COUNT) {
+                for (int step = 0; step < UNROLL_COUNT; step++) {
+                    output[position + step] = firstRow + Long.numberOfTrailingZeros(bits);
+                    bits &= bits - 1;
+                }
+            }
+            position = end;
+        }
+    }
+
+    private void reserveRows() {
+        if (rows.length < count + UNROLL_COUNT) {
+            rows = new int[Math.min(rowCount, count * 2) + UNROLL_COUNT];
+        }
+    }
+
+    private int reserveBitmap(int batchRowCount) {
+        rowCount = batchRowCount;
+        int wordCount = Bitmaps.getWordCount(batchRowCount);
+        if (bitmap.length < wordCount) {
+            bitmap = new long[wordCount];
+        }
+        return wordCount;
+    }
+
+    private void clearTail(int wordCount) {
+        if (wordCount > 0) {
+            bitmap[wordCount - 1] &= -1L >>> -rowCount;
+        }
+    }
+
+    private RowSelection completeBitmap(int wordCount) {
+        clearTail(wordCount);
+        int total = 0;
+        for (int word = 0; word < wordCount; word++) {
+            total += Long.bitCount(bitmap[word]);
+        }
+        count = total;
+        hasBitmap = true;
+        hasRows = false;
+        return this;
+    }
+}
