@@ -1,0 +1,2 @@
+/** Aggregation with exact states, whose results do not depend on the order or the division of the input. */
+package org.skyshard.executor.aggregate;

@@ -1,0 +1,195 @@
+package org.skyshard.executor.hash;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ColumnVector;
+
+/**
+ * Maps keys to group IDs 0, 1, 2, ... in order of first insertion. NULL equals NULL, and -0.0 equals 0.0. Without key
+ * columns there is one group. One thread inserts; afterwards any number of threads may look up, each through its own
+ * {@link Lookup}. The table copies the keys, and reserves no memory itself: see {@link #getRetainedBytes}.
+ */
+public final class GroupTable {
+    /** The result of looking up a key that was never inserted. */
+    public static final int ABSENT = -1;
+
+    private static final int INITIAL_SLOT_COUNT = 16;
+    /** A table below this size stays sparse: it fits the cache, where mispredicted probes are the main cost. */
+    private static final int SPARSE_SLOT_COUNT = 1 << 14;
+
+    private final List<DataType> keyTypes;
+    private final BytesInterner[] interners;
+    private KeyEncoder encoder;
+    /** Indexed by word, then by group. Flag words are empty until a key needs them. */
+    private long[][] groupWords;
+    /** Pairs of a hash and a group ID plus one; an ID word of zero marks an empty slot. */
+    private long[] slots = new long[2 * INITIAL_SLOT_COUNT];
+
+    private int groupCapacity;
+    private int groupCount;
+
+    public GroupTable(List<DataType> keyTypes) {
+        this.keyTypes = List.copyOf(keyTypes);
+        interners = new BytesInterner[keyTypes.size()];
+        encoder = createEmptyEncoder();
+        groupWords = new long[encoder.getWords().length][0];
+    }
+
+    /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
+    public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
+        encoder.encodeRows(keys, rows, count);
+        int wordCount = getStoredWordCount();
+        resizeGroupWords(wordCount);
+        long[][] words = encoder.getWords();
+        long[] hashes = encoder.getHashes();
+        int i = 0;
+        while ((i = findGroups(words, wordCount, hashes, i, count, groupIds)) < count) {
+            groupIds[i] = addGroup(words, wordCount, hashes[i], i);
+            i++;
+        }
+    }
+
+    /** Returns a reader for one thread. It is invalid after the next insertion or {@link #clear}. */
+    public Lookup createLookup() {
+        return new Lookup();
+    }
+
+    public int getGroupCount() {
+        return groupCount;
+    }
+
+    /** Returns a new column whose row i is key {@code keyIndex} of group {@code groupIds[i]}. */
+    public ColumnVector getKeyColumn(int keyIndex, int[] groupIds, int count) {
+        return encoder.decodeColumn(keyIndex, groupWords, groupIds, count);
+    }
+
+    public long getRetainedBytes() {
+        long bytes = 8L * slots.length + 8L * groupCapacity * getStoredWordCount();
+        for (BytesInterner interner : interners) {
+            bytes += interner == null ? 0 : interner.getRetainedBytes();
+        }
+        return bytes;
+    }
+
+    /** Removes all groups and releases their memory. */
+    public void clear() {
+        encoder = createEmptyEncoder();
+        groupWords = new long[groupWords.length][0];
+        slots = new long[2 * INITIAL_SLOT_COUNT];
+        groupCapacity = 0;
+        groupCount = 0;
+    }
+
+    private KeyEncoder createEmptyEncoder() {
+        for (int key = 0; key < interners.length; key++) {
+            if (keyTypes.get(key) == DataType.VARCHAR || keyTypes.get(key) == DataType.BINARY) {
+                interners[key] = new BytesInterner();
+            }
+        }
+        return new KeyEncoder(keyTypes, interners, true);
+    }
+
+    private int getStoredWordCount() {
+        return encoder.isNullFlagged() ? groupWords.length : encoder.getValueWordCount();
+    }
+
+    /** Resolves positions from {@code start} on, and returns the first whose key is absent, or {@code count}. */
+    private int findGroups(long[][] words, int wordCount, long[] hashes, int start, int count, int[] groupIds) {
+        long[] table = slots;
+        int mask = table.length - 2;
+        int shift = Long.numberOfLeadingZeros(mask);
+        for (int i = start; i < count; i++) {
+            long hash = hashes[i];
+            for (int slot = (int) (hash >>> shift) & mask; ; slot = slot + 2 & mask) {
+                int group = (int) table[slot + 1] - 1;
+                if (group == ABSENT) {
+                    return i;
+                }
+                // Equal hashes and equal other words imply an equal first word, because each step is a bijection.
+                if (table[slot] == hash && hasEqualWords(words, wordCount, i, group)) {
+                    groupIds[i] = group;
+                    break;
+                }
+            }
+        }
+        return count;
+    }
+
+    private boolean hasEqualWords(long[][] words, int wordCount, int index, int group) {
+        for (int word = 1; word < wordCount; word++) {
+            if (words[word][index] != groupWords[word][group]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int addGroup(long[][] words, int wordCount, long hash, int index) {
+        if (groupCount == groupCapacity) {
+            growTable(wordCount);
+        }
+        for (int word = 0; word < wordCount; word++) {
+            groupWords[word][groupCount] = words[word][index];
+        }
+        storeSlot(hash, ++groupCount);
+        return groupCount - 1;
+    }
+
+    private void growTable(int wordCount) {
+        if (groupCount > 0) {
+            long[] previousSlots = slots;
+            slots = new long[Math.multiplyExact(previousSlots.length, 2)];
+            for (int slot = 0; slot < previousSlots.length; slot += 2) {
+                if (previousSlots[slot + 1] != 0) {
+                    storeSlot(previousSlots[slot], previousSlots[slot + 1]);
+                }
+            }
+        }
+        int slotCount = slots.length / 2;
+        groupCapacity = slotCount < SPARSE_SLOT_COUNT ? slotCount / 8 : slotCount / 2;
+        resizeGroupWords(wordCount);
+    }
+
+    private void resizeGroupWords(int wordCount) {
+        for (int word = 0; word < wordCount; word++) {
+            if (groupWords[word].length < groupCapacity) {
+                groupWords[word] = Arrays.copyOf(groupWords[word], groupCapacity);
+            }
+        }
+    }
+
+    private void storeSlot(long hash, long idPlusOne) {
+        int mask = slots.length - 2;
+        int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask)) & mask;
+        while (slots[slot + 1] != 0) {
+            slot = slot + 2 & mask;
+        }
+        slots[slot] = hash;
+        slots[slot + 1] = idPlusOne;
+    }
+
+    /** Looks up keys without changing the table. Holds the buffers of one thread. */
+    public final class Lookup {
+        private final KeyEncoder lookupEncoder = new KeyEncoder(keyTypes, interners, false);
+
+        private Lookup() {}
+
+        /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, or to {@link #ABSENT}. */
+        public void findRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
+            lookupEncoder.encodeRows(keys, rows, count);
+            long[][] words = lookupEncoder.getWords();
+            int wordCount = getStoredWordCount();
+            int i = 0;
+            while ((i = findGroups(words, wordCount, lookupEncoder.getHashes(), i, count, groupIds)) < count) {
+                groupIds[i++] = ABSENT;
+            }
+            // A table that stores no flag words has no key with a NULL flag.
+            for (int word = wordCount; lookupEncoder.isNullFlagged() && word < words.length; word++) {
+                for (i = 0; i < count; i++) {
+                    groupIds[i] = words[word][i] == 0 ? groupIds[i] : ABSENT;
+                }
+            }
+        }
+    }
+}
