@@ -1,0 +1,2 @@
+/** Spherical geometry in degrees. Every result has the same bits on every processor and JIT tier. */
+package org.skyshard.common.sky;
