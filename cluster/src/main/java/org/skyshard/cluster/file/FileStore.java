@@ -1,0 +1,39 @@
+package org.skyshard.cluster.file;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A node's immutable files, addressed by relative names such as {@code results/3f81/part-0}. Thread-safe.
+ *
+ * <p>A full disk is RESOURCE_EXHAUSTED; a missing or damaged file is CORRUPT_DATA. The prefix {@code releases/} is
+ * reconciled with the release catalog; every other prefix belongs to its writer.
+ */
+public interface FileStore {
+    /** Returns the location of a file for reading, whether or not it exists. */
+    Path resolvePath(String name);
+
+    boolean containsFile(String name);
+
+    PendingFile createFile(String name);
+
+    FileInfo writeFile(String name, byte[] data);
+
+    /** Returns an unused path for a library that writes by path; pass it to {@link #commitFile} or delete it. */
+    Path createTemporaryPath();
+
+    /** Checksums a file written at a temporary path and commits it under {@code name}. */
+    FileInfo commitFile(Path temporaryPath, String name);
+
+    /** Reads a whole file to compute its size and checksum. */
+    FileInfo computeFileInfo(String name);
+
+    /** Returns the sorted names of the files and directories directly inside {@code directory}. */
+    List<String> listDirectory(String directory);
+
+    /** Deletes the file or directory tree named {@code prefix}, if any. The prefix consists of whole path segments. */
+    void deleteByPrefix(String prefix);
+
+    /** Returns the free bytes of the file system, less the headroom reserved for checkpoints and repair. */
+    long getAvailableBytes();
+}

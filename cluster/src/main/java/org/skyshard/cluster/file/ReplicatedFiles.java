@@ -1,0 +1,39 @@
+package org.skyshard.cluster.file;
+
+import java.io.InputStream;
+import java.util.Collection;
+
+/**
+ * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.
+ *
+ * <p>A write returns once the file is fsynced in {@code replicaCount} failure domains, or in all that have a registered
+ * worker if there are fewer. If the cluster has ever had two failure domains, a write with {@code replicaCount >= 2}
+ * that reaches only one fails with UNAVAILABLE.
+ */
+public interface ReplicatedFiles {
+    FileReference writeFile(String name, byte[] data, int replicaCount);
+
+    /** Replicates a file that worker {@code holderId} has committed to its {@link FileStore}. */
+    FileReference replicateFile(FileInfo file, String holderId, int replicaCount);
+
+    /** Reads and verifies a whole file, trying each holder; fails with UNAVAILABLE if none has it intact. */
+    byte[] readFile(FileReference reference);
+
+    /**
+     * Streams a file, continuing on another holder when one fails. Each holder verifies the checksum before it sends
+     * the first byte, and the stream verifies it again at the end.
+     */
+    InputStream openFile(FileReference reference);
+
+    /**
+     * Restores {@code replicaCount} intact replicas on live workers. Returns an equal reference if nothing changed;
+     * otherwise the caller stores the new one.
+     */
+    FileReference repairFile(FileReference reference, int replicaCount);
+
+    /** Deletes a prefix on the live workers among {@code workerIds}; returns whether all of them confirmed it. */
+    boolean deleteByPrefix(String prefix, Collection<String> workerIds);
+
+    /** Deletes a prefix on all live workers; returns whether all of them confirmed it. */
+    boolean deleteByPrefix(String prefix);
+}

@@ -1,0 +1,31 @@
+package org.skyshard.cluster.membership;
+
+import java.util.List;
+import java.util.Optional;
+import org.skyshard.cluster.Subscription;
+
+/**
+ * A cached view of the registered nodes. Methods do not block. Thread-safe.
+ *
+ * <p>A killed, paused or isolated node disappears about 6 s after its last heartbeat, and registers again when it
+ * recovers. Without a metadata quorum the view keeps its last state. Coordinators follow all nodes; a worker reads
+ * the view on demand (blocking, and cached briefly), so that 1,000 workers do not all watch each other.
+ */
+public interface Membership {
+    /** Returns the live workers sorted by ID. The same list instance is returned until the set changes. */
+    List<NodeInfo> getWorkers();
+
+    /** Returns the live coordinators sorted by ID. */
+    List<NodeInfo> getCoordinators();
+
+    Optional<NodeInfo> findNode(String nodeId);
+
+    /** Returns whether this node is connected to a metadata quorum now. */
+    boolean isConnected();
+
+    /**
+     * Calls {@code listener} after the view or {@link #isConnected} changed. Changes may be coalesced. Calls are
+     * sequential and must not block. On a worker only connection changes are reported.
+     */
+    Subscription addListener(Runnable listener);
+}

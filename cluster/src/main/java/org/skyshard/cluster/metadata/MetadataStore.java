@@ -1,0 +1,55 @@
+package org.skyshard.cluster.metadata;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.skyshard.cluster.Subscription;
+
+/**
+ * A replicated tree of small versioned entries. Thread-safe.
+ *
+ * <p>Writes are linearizable and durable on a quorum when they return. Reads see this client's own writes, but may miss
+ * the latest writes of others unless {@link #awaitWriteBarrier} precedes them. Each method waits a few seconds for a
+ * connection and then fails with UNAVAILABLE. Keep a directory under 10,000 children. The paths {@code /nodes},
+ * {@code /releases} and {@code /cluster} belong to this module.
+ */
+public interface MetadataStore {
+    /** The limit on the total size of the paths and data of one commit. */
+    int MAX_COMMIT_BYTES = 900_000;
+
+    Optional<VersionedValue> getValue(String path);
+
+    /** Returns the sorted names of the children, or an empty list if {@code path} does not exist. */
+    List<String> listChildren(String path);
+
+    /**
+     * Applies all operations or none. A commit is never resent, so a conflict is never caused by its own first attempt.
+     * Any exception other than {@link UnknownCommitOutcomeException} means that nothing was applied.
+     *
+     * @throws CommitConflictException if a precondition is false
+     * @throws UnknownCommitOutcomeException if the connection was lost after the commit was sent
+     */
+    void commit(List<MetadataOperation> operations);
+
+    default void commit(MetadataOperation... operations) {
+        commit(List.of(operations));
+    }
+
+    /** Performs a quorum write, after which reads see every commit that was acknowledged before this call. */
+    void awaitWriteBarrier();
+
+    /**
+     * Calls {@code listener} with the changed path whenever {@code path} or a descendant is created, updated or deleted.
+     * After a reconnection, changes may have been missed, and it is called with {@code path} itself. Calls for one watch
+     * are sequential, on a thread that may block.
+     */
+    Subscription watchSubtree(String path, Consumer<String> listener);
+
+    /**
+     * Creates an entry that disappears when this client's session expires or the result is closed. It is not recreated
+     * after an expiry.
+     *
+     * @throws CommitConflictException if another session owns the path
+     */
+    Subscription createEphemeral(String path, byte[] data);
+}

@@ -1,0 +1,122 @@
+package org.skyshard.cluster.placement;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.proto.PlacementMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * The ordered replicas of each placement unit (chunk or index shard) of a release. Immutable.
+ *
+ * <p>Scanning each unit on its first live replica balances bytes, and spreads a failed worker's units over its peers.
+ * Replicated tables are on every worker and are not units.
+ */
+public final class Placement {
+    private static final int FORMAT_VERSION = 1;
+
+    private final List<String> workerIds;
+    private final int replicationFactor;
+    private final int replicaCount;
+
+    /** Indexes into {@link #workerIds}; {@link #replicaCount} consecutive entries per unit. */
+    private final int[] workerIndexes;
+
+    Placement(List<String> workerIds, int replicationFactor, int replicaCount, int[] workerIndexes) {
+        this.workerIds = List.copyOf(workerIds);
+        this.replicationFactor = replicationFactor;
+        this.replicaCount = replicaCount;
+        this.workerIndexes = workerIndexes;
+    }
+
+    /** Creates a placement from the worker IDs of each unit; all lists must have the same, positive size. */
+    public static Placement fromReplicaLists(List<List<String>> replicaLists, int replicationFactor) {
+        List<String> workerIds =
+                replicaLists.stream().flatMap(List::stream).distinct().sorted().toList();
+        int replicaCount = replicaLists.isEmpty() ? 1 : replicaLists.getFirst().size();
+        if (replicaCount == 0 || replicaLists.stream().anyMatch(replicas -> replicas.size() != replicaCount)) {
+            throw new IllegalArgumentException("every unit must have the same, positive replica count");
+        }
+        int[] workerIndexes = replicaLists.stream()
+                .flatMap(List::stream)
+                .mapToInt(id -> Collections.binarySearch(workerIds, id))
+                .toArray();
+        return new Placement(workerIds, replicationFactor, replicaCount, workerIndexes);
+    }
+
+    public static Placement parseBytes(byte[] bytes) {
+        PlacementMessage message;
+        try {
+            message = PlacementMessage.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException failure) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "malformed placement", failure);
+        }
+        if (message.getFormatVersion() != FORMAT_VERSION) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "placement has format version " + message.getFormatVersion() + ", expected " + FORMAT_VERSION);
+        }
+        return new Placement(
+                message.getWorkerIdsList(),
+                message.getReplicationFactor(),
+                message.getReplicaCount(),
+                Ints.toArray(message.getWorkerIndexesList()));
+    }
+
+    public byte[] toBytes() {
+        return PlacementMessage.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllWorkerIds(workerIds)
+                .setReplicationFactor(replicationFactor)
+                .setReplicaCount(replicaCount)
+                .addAllWorkerIndexes(Ints.asList(workerIndexes))
+                .build()
+                .toByteArray();
+    }
+
+    public int getUnitCount() {
+        return workerIndexes.length / replicaCount;
+    }
+
+    /** Returns the requested number of replicas. */
+    public int getReplicationFactor() {
+        return replicationFactor;
+    }
+
+    /** Returns the actual number of replicas of each unit: the replication factor, limited by the failure domains. */
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    /** Returns the sorted IDs of the workers that the placement was computed for. */
+    public List<String> getWorkerIds() {
+        return workerIds;
+    }
+
+    /** Returns the index in {@link #getWorkerIds} of the unit's replica with this rank, without allocating. */
+    public int getWorkerIndex(int unit, int rank) {
+        return workerIndexes[unit * replicaCount + rank];
+    }
+
+    /** Returns the IDs of the unit's workers, in order of preference. */
+    public List<String> getReplicas(int unit) {
+        List<String> replicas = new ArrayList<>(replicaCount);
+        for (int rank = 0; rank < replicaCount; rank++) {
+            replicas.add(workerIds.get(getWorkerIndex(unit, rank)));
+        }
+        return replicas;
+    }
+
+    /** Returns, in ascending order, the units of which a worker holds a replica. */
+    public int[] findUnits(String workerId) {
+        int workerIndex = Collections.binarySearch(workerIds, workerId);
+        return IntStream.range(0, workerIndexes.length)
+                .filter(slot -> workerIndexes[slot] == workerIndex)
+                .map(slot -> slot / replicaCount)
+                .toArray();
+    }
+}

@@ -1,0 +1,28 @@
+package org.skyshard.cluster.placement;
+
+import java.util.List;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** Computes the initial placement of a release. */
+public final class PlacementPlanner {
+    private PlacementPlanner() {}
+
+    /**
+     * Assigns units to copysets, balanced by bytes. The result is a deterministic function of the arguments.
+     *
+     * @param unitBytes the size of each unit, or an estimate
+     * @param replicationFactor limited to the number of failure domains among {@code workers}
+     */
+    public static Placement createPlacement(long[] unitBytes, List<NodeInfo> workers, int replicationFactor) {
+        if (workers.isEmpty()) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is registered");
+        }
+        if (replicationFactor < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "replication factor must be positive, but is " + replicationFactor);
+        }
+        return new ReplicaAssignment(unitBytes, workers, replicationFactor).assignAllUnits();
+    }
+}

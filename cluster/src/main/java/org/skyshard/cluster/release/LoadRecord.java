@@ -1,0 +1,9 @@
+package org.skyshard.cluster.release;
+
+/**
+ * An unfinished load.
+ *
+ * @param directory the prefix of all the release's files, such as {@code releases/3f81}; unique for each load
+ * @param data up to 100 kB that the loader needs to resume
+ */
+public record LoadRecord(String directory, byte[] data) {}

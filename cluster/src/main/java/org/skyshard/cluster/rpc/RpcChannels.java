@@ -1,0 +1,16 @@
+package org.skyshard.cluster.rpc;
+
+import io.grpc.Channel;
+import org.skyshard.cluster.membership.NodeInfo;
+
+/** The pool of gRPC channels to other nodes. Thread-safe. */
+public interface RpcChannels {
+    int MAX_MESSAGE_BYTES = 256 << 20;
+
+    /**
+     * Returns a channel without blocking. Call this for each request instead of keeping the result. The channel
+     * connects on first use and disconnects when idle. Calls fail at once when the node refuses connections, but have no
+     * default deadline: set one.
+     */
+    Channel getChannel(NodeInfo node, Lane lane);
+}
