@@ -1,0 +1,2 @@
+/** Joins by angular distance. */
+package org.skyshard.executor.neighbor;

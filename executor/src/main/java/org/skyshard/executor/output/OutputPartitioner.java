@@ -1,0 +1,125 @@
+package org.skyshard.executor.output;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.OutputSink;
+import org.skyshard.executor.hash.KeyHashes;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.spill.PartitionBuffer;
+import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
+
+/**
+ * The last operator of a fragment. It divides rows between the stage's output partitions and coalesces small batches,
+ * so the sink has every row only after {@link #flush}.
+ */
+public final class OutputPartitioner implements Operator {
+    private static final int DIRECT_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
+
+    private final Stage stage;
+    private final List<DataType> types;
+    private final ExecutionContext context;
+    private final OutputSink sink;
+    /** The rows of an output with one partition. */
+    private final BatchBuilder pendingRows;
+    /** The rows of an output with several partitions. */
+    private final @Nullable PartitionBuffer buffer;
+
+    private @Nullable RangeBoundaries ranges;
+    private int[] partitions = {};
+    private long[] hashes = {};
+
+    public OutputPartitioner(Stage stage, ExecutionContext context, OutputSink sink) {
+        this.stage = stage;
+        this.context = context;
+        this.sink = sink;
+        types = PlanTypes.getOutputTypes(stage.getRoot());
+        pendingRows = new BatchBuilder(types);
+        StageOutput output = stage.getOutput();
+        buffer = output.getKind() == StageOutput.Kind.GATHER || output.getPartitionCount() <= 1
+                ? null
+                : new PartitionBuffer(types, output.getPartitionCount(), context.getMemory(), sink);
+    }
+
+    @Override
+    public void consume(RowBatch batch) {
+        int count = batch.getSelection().getCount();
+        if (buffer != null) {
+            assignPartitions(batch, count);
+            buffer.append(
+                    RowCopier.viewColumns(batch, types.size()),
+                    batch.getSelection().getRows(),
+                    partitions,
+                    count);
+        } else if (count == batch.getRowCount() && count >= DIRECT_ROW_COUNT) {
+            writePendingRows();
+            sink.write(0, RowCopier.viewColumns(batch, types.size()));
+        } else {
+            RowCopier.appendSelected(batch, pendingRows);
+            if (pendingRows.getRowCount() >= Batch.TARGET_ROW_COUNT) {
+                writePendingRows();
+            }
+        }
+    }
+
+    @Override
+    public void finishUnit() {
+        // The order of units, and the row count that ends a stage early, must be visible to the sink.
+        if (stage.getKind() != Stage.Kind.CHUNKS || buffer == null) {
+            flush();
+        }
+    }
+
+    @Override
+    public void flush() {
+        writePendingRows();
+        if (buffer != null) {
+            buffer.flush();
+        }
+    }
+
+    @Override
+    public void close() {
+        if (buffer != null) {
+            buffer.close();
+        }
+    }
+
+    private void writePendingRows() {
+        if (pendingRows.getRowCount() > 0) {
+            sink.write(0, pendingRows.getBatch());
+            pendingRows.clear();
+        }
+    }
+
+    private void assignPartitions(RowBatch batch, int count) {
+        if (partitions.length < count) {
+            partitions = new int[count];
+            hashes = new long[count];
+        }
+        StageOutput output = stage.getOutput();
+        if (output.getKind() == StageOutput.Kind.RANGE) {
+            if (ranges == null) {
+                ranges = new RangeBoundaries(output, types, context);
+            }
+            ranges.assignPartitions(batch, partitions);
+            return;
+        }
+        KeyHashes.hashRows(
+                RowCopier.viewColumns(batch, output.getKeyColumnsList()),
+                batch.getSelection().getRows(),
+                count,
+                hashes);
+        int partitionCount = output.getPartitionCount();
+        for (int index = 0; index < count; index++) {
+            partitions[index] = KeyHashes.getPartition(hashes[index], 0, partitionCount);
+        }
+    }
+}

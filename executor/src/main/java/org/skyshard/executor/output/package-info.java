@@ -1,0 +1,2 @@
+/** The partitioning of a stage's output. */
+package org.skyshard.executor.output;

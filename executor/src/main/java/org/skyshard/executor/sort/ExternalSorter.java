@@ -1,0 +1,137 @@
+package org.skyshard.executor.sort;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.executor.spill.SpillFile;
+import org.skyshard.plan.SortKey;
+
+/** Sorts any number of rows in bounded memory, for one thread. Ties come in any order. */
+public final class ExternalSorter implements AutoCloseable {
+    private static final long MAXIMUM_RUN_BYTES = 256 << 20;
+    private static final int MAXIMUM_MERGE_WIDTH = 128;
+    /** A run's current batch, and its share of a merge block. */
+    private static final long MERGE_BYTES_PER_RUN = 512 << 10;
+
+    private static final int MINIMUM_TRUNCATED_ROW_COUNT = 64;
+
+    private final List<DataType> types;
+    private final List<SortKey> keys;
+    private final long rowLimit;
+    private final ExecutionContext context;
+    private final MemoryReservation memory;
+    private final @Nullable TopNFilter filter;
+    private final List<SpillFile> runs = new ArrayList<>();
+    private BatchBuilder buffer;
+    private @Nullable BatchSource output;
+
+    public ExternalSorter(List<DataType> types, List<SortKey> keys, ExecutionContext context) {
+        this(types, keys, Long.MAX_VALUE, context);
+    }
+
+    /** The output starts with the first {@code rowLimit} rows, which is positive; later rows may be missing. */
+    public ExternalSorter(List<DataType> types, List<SortKey> keys, long rowLimit, ExecutionContext context) {
+        this.types = types;
+        this.keys = keys;
+        this.rowLimit = rowLimit;
+        this.context = context;
+        memory = new MemoryReservation(context.getMemory());
+        filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys);
+        buffer = new BatchBuilder(types);
+    }
+
+    /** Copies the selected rows. */
+    public void add(RowBatch batch) {
+        Selection rows = filter == null ? batch.getSelection() : filter.filterRows(batch);
+        if (rows.getCount() == 0) {
+            return;
+        }
+        RowCopier.appendSubset(batch, rows, buffer);
+        if (buffer.getRowCount() - rowLimit >= Math.max(rowLimit, MINIMUM_TRUNCATED_ROW_COUNT)) {
+            truncateBuffer();
+        }
+        long bytes = buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount();
+        if (bytes > MAXIMUM_RUN_BYTES || !memory.tryResize(bytes)) {
+            spillBuffer();
+        }
+    }
+
+    /** Ends the input and returns the sorted rows. The source is valid until {@link #reset}, which closes it. */
+    public BatchSource finish() {
+        if (runs.isEmpty()) {
+            output = new SortedBatchSource(buffer.build(), keys, rowLimit);
+            return output;
+        }
+        spillBuffer();
+        int width = Math.min(MAXIMUM_MERGE_WIDTH, runs.size());
+        while (width > 4 && !memory.tryResize(width * MERGE_BYTES_PER_RUN)) {
+            width /= 2;
+        }
+        while (runs.size() > width) {
+            List<SpillFile> inputs = List.copyOf(runs.subList(0, Math.min(width, runs.size() - width + 1)));
+            writeRun(new RunMerger(types, keys, inputs));
+            inputs.forEach(SpillFile::close);
+            runs.removeAll(inputs);
+        }
+        output = new RunMerger(types, keys, runs);
+        return output;
+    }
+
+    /** Discards all rows, and releases the memory and the spill files. */
+    public void reset() {
+        if (output != null) {
+            output.close();
+            output = null;
+        }
+        if (buffer.getRowCount() > 0) {
+            buffer = new BatchBuilder(types);
+        }
+        if (filter != null) {
+            filter.clearThreshold();
+        }
+        memory.close();
+        runs.forEach(SpillFile::close);
+        runs.clear();
+    }
+
+    @Override
+    public void close() {
+        reset();
+    }
+
+    private void truncateBuffer() {
+        Batch rows = buffer.build();
+        int[] order = RowSorter.sortRows(rows, keys);
+        buffer.appendRows(rows, order, 0, (int) rowLimit);
+        if (filter != null) {
+            filter.setThreshold(rows, order[(int) rowLimit - 1]);
+        }
+    }
+
+    private void spillBuffer() {
+        writeRun(new SortedBatchSource(buffer.build(), keys, rowLimit));
+        memory.close();
+    }
+
+    private void writeRun(BatchSource source) {
+        SpillFile run = new SpillFile(context);
+        runs.add(run);
+        try (source) {
+            for (Batch batch = source.readBatch();
+                    batch != null && run.getRowCount() < rowLimit;
+                    batch = source.readBatch()) {
+                run.append(batch);
+            }
+        }
+        run.finishWriting();
+    }
+}

@@ -1,0 +1,91 @@
+package org.skyshard.executor.sort;
+
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.plan.SortKey;
+
+/**
+ * Maps sort key values to signed 64-bit words in sort order, with the direction and the position of NULL applied. Both
+ * zeros give one word.
+ */
+final class SortWords {
+    private SortWords() {}
+
+    /**
+     * Writes a prefix for each of the rows: a lesser prefix means an earlier row, in any batch. Equal prefixes mean
+     * equal values if {@link #isPrefixExact}.
+     */
+    static void computePrefixes(ColumnVector vector, SortKey key, int[] rows, int start, int end, long[] words) {
+        long inversion = key.getDescending() ? -1 : 0;
+        long nullWord = key.getNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        switch (vector) {
+            case DoubleColumn(double[] values) -> {
+                for (int index = start; index < end; index++) {
+                    double value = values[rows[index]];
+                    words[index] = Double.isNaN(value) ? nullWord : encodeDouble(value) ^ inversion;
+                }
+            }
+            case FloatColumn(float[] values) -> {
+                for (int index = start; index < end; index++) {
+                    float value = values[rows[index]];
+                    words[index] = Float.isNaN(value) ? nullWord : encodeDouble(value) ^ inversion;
+                }
+            }
+            case IntColumn(int[] values, long[] nulls) -> {
+                for (int index = start; index < end; index++) {
+                    words[index] = Bitmaps.isSet(nulls, rows[index]) ? nullWord : values[rows[index]] ^ inversion;
+                }
+            }
+            case LongColumn(long[] values, long[] nulls) -> {
+                for (int index = start; index < end; index++) {
+                    words[index] = Bitmaps.isSet(nulls, rows[index]) ? nullWord : values[rows[index]] ^ inversion;
+                }
+            }
+            case BooleanColumn _, DecimalColumn _, BytesColumn _ -> {
+                for (int index = start; index < end; index++) {
+                    words[index] = vector.isNull(rows[index]) ? nullWord : encodeValue(vector, rows[index]) ^ inversion;
+                }
+            }
+        }
+    }
+
+    /** Returns true if the rows of a column that have this prefix are all equal. */
+    static boolean isPrefixExact(ColumnVector vector, long prefix) {
+        return switch (vector) {
+            case BytesColumn _ -> false;
+            case LongColumn _, DecimalColumn _ -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+            case BooleanColumn _, IntColumn _, FloatColumn _, DoubleColumn _ -> true;
+        };
+    }
+
+    private static long encodeDouble(double value) {
+        long bits = Double.doubleToRawLongBits(value + 0.0);
+        return bits ^ (bits >> 63 & Long.MAX_VALUE);
+    }
+
+    private static long encodeValue(ColumnVector vector, int row) {
+        if (vector instanceof DecimalColumn column) {
+            long low = column.low()[row];
+            long high = column.high()[row];
+            return high == low >> 63 ? low : high >> 63 ^ Long.MAX_VALUE;
+        }
+        if (vector instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
+            int offset = dictionary.offsets()[codes[row]];
+            int length = Math.min(Long.BYTES, dictionary.getLength(codes[row]));
+            long word = 0;
+            for (int index = 0; index < length; index++) {
+                word |= (dictionary.data()[offset + index] & 0xFFL) << (56 - 8 * index);
+            }
+            return word ^ Long.MIN_VALUE;
+        }
+        return ((BooleanColumn) vector).isTrue(row) ? 1 : 0;
+    }
+}

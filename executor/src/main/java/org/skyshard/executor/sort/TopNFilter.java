@@ -1,0 +1,94 @@
+package org.skyshard.executor.sort;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.plan.SortKey;
+
+/** Rejects the rows that do not precede a threshold row: the last of the first N rows so far. */
+final class TopNFilter {
+    private final List<SortKey> keys;
+    private final RowComparator keyComparator;
+    private final RowSelection survivors = new RowSelection();
+    private final long[] thresholdPrefix = new long[1];
+    /** The key columns only. */
+    private @Nullable Batch threshold;
+
+    private long[] mask = {};
+    private long[] prefixes = {};
+    private int[] survivingRows = {};
+
+    TopNFilter(List<SortKey> keys) {
+        this.keys = keys;
+        keyComparator = new RowComparator(RowComparator.renumberKeys(keys));
+    }
+
+    void setThreshold(Batch batch, int row) {
+        List<ColumnVector> columns = keys.stream()
+                .map(key -> Vectors.copyRange(batch.getColumn(key.getColumn()), row, 1))
+                .toList();
+        threshold = new Batch(1, columns);
+        SortWords.computePrefixes(columns.getFirst(), keys.getFirst(), new int[1], 0, 1, thresholdPrefix);
+    }
+
+    void clearThreshold() {
+        threshold = null;
+    }
+
+    /** Returns the selected rows that precede the threshold. The result is valid until the next call. */
+    Selection filterRows(RowBatch batch) {
+        Selection candidates = batch.getSelection();
+        Batch limitRow = threshold;
+        if (limitRow == null) {
+            return candidates;
+        }
+        SortKey firstKey = keys.getFirst();
+        ColumnVector column = batch.getColumn(firstKey.getColumn());
+        if (mask.length < Bitmaps.getWordCount(batch.getRowCount())) {
+            mask = Bitmaps.allocate(batch.getRowCount());
+        }
+        if (candidates.getCount() * 16L >= batch.getRowCount()
+                && ThresholdKernels.markRejectedRows(
+                        column, batch.getRowCount(), firstKey, limitRow.getColumn(0), mask)) {
+            candidates = survivors.setDifference(candidates, mask, batch.getRowCount());
+        }
+        return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow);
+    }
+
+    private Selection filterExactly(RowBatch batch, Selection candidates, ColumnVector column, Batch limitRow) {
+        int count = candidates.getCount();
+        int[] rows = candidates.getRows();
+        if (prefixes.length < count) {
+            prefixes = new long[count];
+            survivingRows = new int[count];
+        }
+        SortWords.computePrefixes(column, keys.getFirst(), rows, 0, count, prefixes);
+        long limitPrefix = thresholdPrefix[0];
+        boolean rejectsTies = keys.size() == 1 && SortWords.isPrefixExact(column, limitPrefix);
+        Batch keyColumns = null;
+        int survivorCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (prefixes[index] < limitPrefix) {
+                survivingRows[survivorCount++] = rows[index];
+            } else if (prefixes[index] == limitPrefix && !rejectsTies) {
+                if (keyColumns == null) {
+                    keyColumns = new Batch(
+                            batch.getRowCount(),
+                            keys.stream()
+                                    .map(key -> batch.getColumn(key.getColumn()))
+                                    .toList());
+                }
+                if (keyComparator.compare(keyColumns, rows[index], limitRow, 0) < 0) {
+                    survivingRows[survivorCount++] = rows[index];
+                }
+            }
+        }
+        return survivors.setRows(survivingRows, survivorCount, batch.getRowCount());
+    }
+}

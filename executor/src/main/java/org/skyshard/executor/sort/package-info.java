@@ -1,0 +1,2 @@
+/** Sorting, top-N and LIMIT. */
+package org.skyshard.executor.sort;

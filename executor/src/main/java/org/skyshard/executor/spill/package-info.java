@@ -1,0 +1,2 @@
+/** Memory accounting and temporary files for operators whose state exceeds memory. */
+package org.skyshard.executor.spill;
