@@ -1,0 +1,243 @@
+package org.skyshard.ingest.reader;
+
+import com.google.common.base.Utf8;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.LayerKind;
+import dev.hardwood.reader.Validity;
+import dev.hardwood.schema.FileSchema;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+
+/**
+ * One leaf column of a Parquet file and its conversion to a SQL type. A struct's fields become columns named
+ * {@code struct.field}; a list becomes text, such as {@code [1.0, 2.5]}.
+ */
+final class ParquetColumn {
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final int MAXIMUM_LONG_DIGITS = 18;
+    private static final int MAXIMUM_DECIMAL_DIGITS = 38;
+
+    private final dev.hardwood.schema.ColumnSchema leaf;
+    private final @Nullable LogicalType logicalType;
+
+    private ParquetColumn(dev.hardwood.schema.ColumnSchema leaf) {
+        this.leaf = leaf;
+        this.logicalType = leaf.logicalType();
+    }
+
+    static List<ParquetColumn> describeAll(FileSchema schema) {
+        return schema.getColumns().stream().map(ParquetColumn::new).toList();
+    }
+
+    String getPath() {
+        return leaf.fieldPath().toString();
+    }
+
+    String getName() {
+        return isRepeated() ? getPath().replaceAll("\\.(list\\.(element|item)|key_value)(?=\\.|$)", "") : getPath();
+    }
+
+    boolean isUntyped() {
+        return logicalType instanceof LogicalType.NullType;
+    }
+
+    DataType getType() {
+        if (isRepeated()) {
+            return DataType.VARCHAR;
+        }
+        return switch (logicalType) {
+            case LogicalType.IntType(int bitWidth, boolean signed) ->
+                switch (signed ? bitWidth : 2 * bitWidth) {
+                    case 8, 16 -> DataType.SMALLINT;
+                    case 32 -> DataType.INTEGER;
+                    case 64 -> DataType.BIGINT;
+                    default -> DataType.DECIMAL;
+                };
+            case LogicalType.DecimalType(int scale, int precision) ->
+                scale != 0 || precision > MAXIMUM_DECIMAL_DIGITS
+                        ? DataType.DOUBLE
+                        : precision <= MAXIMUM_LONG_DIGITS ? DataType.BIGINT : DataType.DECIMAL;
+            case LogicalType.DateType _, LogicalType.TimestampType _ -> DataType.TIMESTAMP;
+            case LogicalType.Float16Type _ -> DataType.REAL;
+            case LogicalType.TimeType _ -> DataType.VARCHAR;
+            case null, default ->
+                switch (leaf.type()) {
+                    case BOOLEAN -> DataType.BOOLEAN;
+                    case INT32 -> DataType.INTEGER;
+                    case INT64 -> DataType.BIGINT;
+                    case INT96 -> DataType.TIMESTAMP;
+                    case FLOAT -> DataType.REAL;
+                    case DOUBLE -> DataType.DOUBLE;
+                    case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> DataType.VARCHAR;
+                };
+        };
+    }
+
+    /** Returns the reader's current batch as the target's type. {@code firstRow} locates errors. */
+    ColumnVector convert(ColumnReader reader, TableFile file, ColumnSchema target, long firstRow) {
+        int rowCount = reader.getRecordCount();
+        ColumnVector vector = target.type() == getType() && reader.getLayerCount() == 0 ? wrap(reader, rowCount) : null;
+        if (vector != null) {
+            return vector;
+        }
+        ColumnBuilder builder = ColumnBuilder.create(target.type());
+        ValueConverter converter = new ValueConverter(file, target, builder);
+        for (int row = 0; row < rowCount; row++) {
+            converter.append(getValue(reader, 0, row), firstRow + row);
+        }
+        return builder.build();
+    }
+
+    private boolean isRepeated() {
+        return leaf.maxRepetitionLevel() > 0;
+    }
+
+    /** Returns a vector over the reader's arrays, or null if the values need conversion. */
+    private @Nullable ColumnVector wrap(ColumnReader reader, int rowCount) {
+        Validity validity = reader.getLeafValidity();
+        long[] nulls = validity.hasNulls()
+                ? Arrays.stream(validity.words()).map(word -> ~word).toArray()
+                : null;
+        if (logicalType instanceof LogicalType.StringType) {
+            return wrapStrings(reader, nulls, rowCount);
+        }
+        if (logicalType != null && !(logicalType instanceof LogicalType.IntType integer && integer.isSigned())) {
+            return null;
+        }
+        return switch (leaf.type()) {
+            case INT32 -> new IntColumn(reader.getInts(), nulls);
+            case INT64 -> new LongColumn(reader.getLongs(), nulls);
+            case FLOAT -> {
+                float[] values = reader.getFloats();
+                visitNulls(nulls, rowCount, row -> values[row] = Float.NaN);
+                yield new FloatColumn(values);
+            }
+            case DOUBLE -> {
+                double[] values = reader.getDoubles();
+                visitNulls(nulls, rowCount, row -> values[row] = Double.NaN);
+                yield new DoubleColumn(values);
+            }
+            default -> null;
+        };
+    }
+
+    private static ColumnVector wrapStrings(ColumnReader reader, long @Nullable [] nulls, int rowCount) {
+        byte[] data = reader.getBinaryValues();
+        int[] offsets = reader.getBinaryOffsets();
+        ColumnBuilder builder = ColumnBuilder.create(DataType.VARCHAR);
+        builder.reserve(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (Bitmaps.isSet(nulls, row)) {
+                builder.appendNull();
+            } else {
+                builder.appendBytes(data, offsets[row], offsets[row + 1] - offsets[row]);
+            }
+        }
+        return builder.build();
+    }
+
+    private static void visitNulls(long @Nullable [] nulls, int rowCount, IntConsumer visitor) {
+        if (nulls != null) {
+            BitSet.valueOf(nulls).get(0, rowCount).stream().forEach(visitor);
+        }
+    }
+
+    private @Nullable Object getValue(ColumnReader reader, int layer, int index) {
+        if (layer == reader.getLayerCount()) {
+            return reader.getLeafValidity().isNull(index) ? null : getLeafValue(reader, index);
+        }
+        if (reader.getLayerValidity(layer).isNull(index)) {
+            return null;
+        }
+        if (reader.getLayerKind(layer) != LayerKind.REPEATED) {
+            return getValue(reader, layer + 1, index);
+        }
+        int[] offsets = reader.getLayerOffsets(layer);
+        return IntStream.range(offsets[index], offsets[index + 1])
+                .mapToObj(element -> String.valueOf(getValue(reader, layer + 1, element)))
+                .collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    private Object getLeafValue(ColumnReader reader, int index) {
+        return switch (leaf.type()) {
+            case BOOLEAN -> reader.getBooleans()[index];
+            case INT32 -> convertInteger(reader.getInts()[index]);
+            case INT64 -> convertInteger(reader.getLongs()[index]);
+            case FLOAT -> reader.getFloats()[index];
+            case DOUBLE -> reader.getDoubles()[index];
+            case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
+                int[] offsets = reader.getBinaryOffsets();
+                yield convertBytes(Arrays.copyOfRange(reader.getBinaryValues(), offsets[index], offsets[index + 1]));
+            }
+        };
+    }
+
+    private Object convertInteger(long value) {
+        return switch (logicalType) {
+            case LogicalType.IntType integer
+            when !integer.isSigned() ->
+                leaf.type() == PhysicalType.INT32
+                        ? (Object) Integer.toUnsignedLong((int) value)
+                        : new BigInteger(Long.toUnsignedString(value));
+            case LogicalType.DecimalType decimal -> BigDecimal.valueOf(value, decimal.scale());
+            case LogicalType.DateType _ -> LocalDate.ofEpochDay(value).atStartOfDay();
+            case LogicalType.TimestampType timestamp ->
+                LocalDate.EPOCH.atStartOfDay().plus(value, getUnit(timestamp.unit()));
+            case LogicalType.TimeType time -> LocalTime.MIDNIGHT.plus(value, getUnit(time.unit()));
+            case null, default -> value;
+        };
+    }
+
+    private Object convertBytes(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        if (leaf.type() == PhysicalType.INT96) {
+            return LocalDate.ofEpochDay(buffer.getInt(Long.BYTES) - JULIAN_DAY_OF_EPOCH)
+                    .atStartOfDay()
+                    .plusNanos(buffer.getLong(0));
+        }
+        return switch (logicalType) {
+            case LogicalType.DecimalType decimal -> new BigDecimal(new BigInteger(bytes), decimal.scale());
+            case LogicalType.Float16Type _ -> Float.float16ToFloat(buffer.getShort());
+            case LogicalType.UuidType _ ->
+                new UUID(buffer.order(ByteOrder.BIG_ENDIAN).getLong(), buffer.getLong());
+            case null, default ->
+                Utf8.isWellFormed(bytes)
+                        ? new String(bytes, StandardCharsets.UTF_8)
+                        : "0x" + HexFormat.of().formatHex(bytes);
+        };
+    }
+
+    private static ChronoUnit getUnit(LogicalType.TimeUnit unit) {
+        return switch (unit) {
+            case MILLIS -> ChronoUnit.MILLIS;
+            case MICROS -> ChronoUnit.MICROS;
+            case NANOS -> ChronoUnit.NANOS;
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package org.skyshard.ingest.reader;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
+import dev.hardwood.schema.ColumnProjection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+
+/** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
+final class ParquetFormat implements TableFormat {
+    private static final long SPLIT_BYTES = 32 << 20;
+    private static final int BATCH_ROW_COUNT = 16_384;
+    private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
+
+    @Override
+    public FileLayout inspect(TableFile file) throws IOException {
+        try (ParquetFileReader reader = open(file)) {
+            List<ParquetColumn> columns = ParquetColumn.describeAll(reader.getFileSchema());
+            Set<Integer> untypedColumns = new TreeSet<>();
+            IntStream.range(0, columns.size())
+                    .filter(index -> columns.get(index).isUntyped())
+                    .forEach(untypedColumns::add);
+            return new FileLayout(
+                    columns.stream()
+                            .map(column -> new ColumnSchema(column.getName(), column.getType()))
+                            .toList(),
+                    untypedColumns,
+                    createSplits(reader.getFileMetaData().rowGroups()));
+        }
+    }
+
+    @Override
+    public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            throws IOException {
+        try (ParquetFileReader reader = open(file)) {
+            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            int[] indexes = ColumnNames.findAll(
+                    file, fileColumns.stream().map(ParquetColumn::getName).toList(), columns);
+            String[] paths = Arrays.stream(indexes)
+                    .mapToObj(index -> fileColumns.get(index).getPath())
+                    .toArray(String[]::new);
+            try (ColumnReaders readers = reader.buildColumnReaders(ColumnProjection.columns(paths))
+                    .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
+                    .batchSize(BATCH_ROW_COUNT)
+                    .build()) {
+                for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
+                    List<ColumnVector> vectors = new ArrayList<>();
+                    for (int column = 0; column < paths.length; column++) {
+                        vectors.add(fileColumns
+                                .get(indexes[column])
+                                .convert(readers.getColumnReader(paths[column]), file, columns.get(column), firstRow));
+                    }
+                    consumer.accept(new Batch(readers.getRecordCount(), vectors));
+                }
+            }
+        }
+    }
+
+    private static ParquetFileReader open(TableFile file) throws IOException {
+        if (file.isCompressed()) {
+            throw file.createError("Parquet needs random access; decompress the file with gunzip");
+        }
+        return ParquetFileReader.open(InputFile.of(file.path()), DECODER_POOL);
+    }
+
+    /** A row group belongs to the byte range that holds its midpoint, which lies between its start and the next one. */
+    private static List<FileSplit> createSplits(List<RowGroup> allRowGroups) {
+        List<RowGroup> rowGroups =
+                allRowGroups.stream().filter(rowGroup -> rowGroup.numRows() > 0).toList();
+        List<FileSplit> splits = new ArrayList<>();
+        long firstRow = 0;
+        long rowCount = 0;
+        long startByte = 0;
+        for (int index = 0; index < rowGroups.size(); index++) {
+            rowCount += rowGroups.get(index).numRows();
+            long endByte = index + 1 == rowGroups.size()
+                    ? Long.MAX_VALUE
+                    : rowGroups.get(index + 1).columns().getFirst().chunkStartOffset();
+            if (endByte - startByte >= SPLIT_BYTES) {
+                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false));
+                firstRow += rowCount;
+                rowCount = 0;
+                startByte = endByte;
+            }
+        }
+        return splits;
+    }
+}

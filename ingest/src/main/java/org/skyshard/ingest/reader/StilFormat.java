@@ -1,0 +1,127 @@
+package org.skyshard.ingest.reader;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+import uk.ac.starlink.fits.BintableStarTable;
+import uk.ac.starlink.table.ColumnInfo;
+import uk.ac.starlink.table.StarTable;
+import uk.ac.starlink.table.TableSink;
+
+/** A format that the STIL library streams row by row. An array cell becomes text, such as {@code [1.0, 2.5]}. */
+abstract sealed class StilFormat implements TableFormat permits EcsvFormat, FitsFormat, VoTableFormat {
+    /** Passes the file's table to the sink. */
+    abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
+
+    @Override
+    public final FileLayout inspect(TableFile file) throws IOException {
+        List<ColumnSchema> columns = new ArrayList<>();
+        long rowCount = visitRows(file, fileColumns -> {
+            columns.addAll(fileColumns);
+            return _ -> {};
+        });
+        return new FileLayout(columns, Set.of(), List.of(FileSplit.createWholeFile(rowCount, false)));
+    }
+
+    @Override
+    public final void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            throws IOException {
+        RowCollector collector = new RowCollector(file, columns, consumer);
+        visitRows(file, fileColumns -> {
+            int[] indexes = ColumnNames.findAll(file, ColumnNames.getNames(fileColumns), columns);
+            return row -> {
+                for (int column = 0; column < indexes.length; column++) {
+                    collector.append(column, convertCell(row[indexes[column]]));
+                }
+                collector.finishRow();
+            };
+        });
+        collector.flush();
+    }
+
+    /** Returns the row count. */
+    private long visitRows(TableFile file, Function<List<ColumnSchema>, Consumer<Object[]>> createVisitor)
+            throws IOException {
+        var sink = new TableSink() {
+            private Consumer<Object[]> visitor = _ -> {};
+            private long expectedRowCount = -1;
+            private long rowCount;
+
+            @Override
+            public void acceptMetadata(StarTable table) {
+                expectedRowCount = table.getRowCount();
+                visitor = createVisitor.apply(IntStream.range(0, table.getColumnCount())
+                        .mapToObj(index -> describeColumn(table.getColumnInfo(index), index))
+                        .toList());
+            }
+
+            @Override
+            public void acceptRow(Object[] row) {
+                visitor.accept(row);
+                rowCount++;
+            }
+
+            @Override
+            public void endRows() {}
+        };
+        try (InputStream stream = file.openStream()) {
+            streamTable(file, stream, sink);
+        }
+        if (sink.expectedRowCount > sink.rowCount) {
+            throw file.createError("the table declares " + sink.expectedRowCount + " rows, but holds " + sink.rowCount);
+        }
+        return sink.rowCount;
+    }
+
+    private static ColumnSchema describeColumn(ColumnInfo column, int index) {
+        DataType type = switch (column.getContentClass().getSimpleName()) {
+            case "Boolean" -> DataType.BOOLEAN;
+            case "Byte", "Short" -> DataType.SMALLINT;
+            case "Integer" -> DataType.INTEGER;
+            case "Long" -> DataType.BIGINT;
+            case "Float" -> DataType.REAL;
+            case "Double" -> DataType.DOUBLE;
+            // STIL gives a FITS unsigned 64-bit column as text, marked with its offset.
+            case "String" ->
+                column.getAuxDatum(BintableStarTable.LONGOFF_INFO) != null
+                        ? DataType.DECIMAL
+                        : "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
+            default -> DataType.VARCHAR;
+        };
+        String name = getText(column.getName());
+        return new ColumnSchema(
+                name.isEmpty() ? "col" + (index + 1) : name,
+                type,
+                getText(column.getUnitString()),
+                getText(column.getUCD()),
+                getText(column.getDescription()));
+    }
+
+    private static String getText(@Nullable String text) {
+        return text == null ? "" : text.strip();
+    }
+
+    /** These formats do not distinguish an empty string from NULL. */
+    private static @Nullable Object convertCell(@Nullable Object cell) {
+        if (cell == null || "".equals(cell) || cell instanceof Character character && character == 0) {
+            return null;
+        }
+        if (!cell.getClass().isArray()) {
+            return cell;
+        }
+        return IntStream.range(0, Array.getLength(cell))
+                .mapToObj(index -> String.valueOf(Array.get(cell, index)))
+                .collect(Collectors.joining(", ", "[", "]"));
+    }
+}

@@ -1,0 +1,48 @@
+package org.skyshard.ingest.reader;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * An input file.
+ *
+ * @param name how error messages refer to the file
+ */
+public record TableFile(Path path, String name) {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** Opens the contents, decompressed if the file is gzipped. The stream supports {@code mark}. */
+    InputStream openStream() throws IOException {
+        boolean compressed = isCompressed();
+        InputStream stream = Files.newInputStream(path);
+        try {
+            return new BufferedInputStream(
+                    compressed ? new GZIPInputStream(stream, BUFFER_BYTES) : stream, BUFFER_BYTES);
+        } catch (IOException e) {
+            stream.close();
+            throw e;
+        }
+    }
+
+    boolean isCompressed() throws IOException {
+        try (InputStream stream = Files.newInputStream(path)) {
+            return stream.read() == 0x1f && stream.read() == 0x8b;
+        }
+    }
+
+    public SkyshardException createError(String problem) {
+        return new SkyshardException(ErrorCode.INVALID_INPUT, name + ": " + problem);
+    }
+
+    /** {@code row} is zero-based; the message counts data rows from 1. */
+    public SkyshardException createError(long row, String column, String problem) {
+        return new SkyshardException(
+                ErrorCode.INVALID_INPUT, name + ", row " + (row + 1) + ", column " + column + ": " + problem);
+    }
+}

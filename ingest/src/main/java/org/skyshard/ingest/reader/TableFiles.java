@@ -1,0 +1,151 @@
+package org.skyshard.ingest.reader;
+
+import com.google.common.base.Throwables;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.xml.sax.SAXParseException;
+
+/** Reads table files, whose format is recognized from their contents. Every problem in a file is INVALID_INPUT. */
+public final class TableFiles {
+    /** A whole file in memory. */
+    public record Table(List<ColumnSchema> columns, List<Batch> batches) {}
+
+    private static final int SIGNATURE_BYTES = 64;
+
+    private TableFiles() {}
+
+    /**
+     * Reads a whole file into memory.
+     *
+     * @param name how error messages refer to the file
+     * @param maximumBytes the limit on the decoded size, beyond which the error is LIMIT_EXCEEDED
+     */
+    public static Table readTable(Path path, String name, long maximumBytes) {
+        TableFile file = new TableFile(path, name);
+        FileLayout layout = inspect(file);
+        List<Batch> batches = new ArrayList<>();
+        AtomicLong byteCount = new AtomicLong();
+        for (FileSplit split : layout.splits()) {
+            read(file, split, layout.columns(), batch -> {
+                if (byteCount.addAndGet(Batches.getByteSize(batch)) > maximumBytes) {
+                    throw new SkyshardException(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            name + " exceeds the limit of " + maximumBytes + " decoded bytes");
+                }
+                batches.add(batch);
+            });
+        }
+        return new Table(layout.columns(), batches);
+    }
+
+    /** Finds the columns and splits. This reads only the footer of a Parquet file, and all of any other file. */
+    public static FileLayout inspect(TableFile file) {
+        FileLayout layout;
+        try {
+            layout = detectFormat(file).inspect(file);
+        } catch (IOException | RuntimeException e) {
+            throw describeFailure(file, e);
+        }
+        if (layout.columns().isEmpty()) {
+            throw file.createError("the table has no columns");
+        }
+        Set<String> names = new HashSet<>();
+        for (ColumnSchema column : layout.columns()) {
+            if (!names.add(column.name())) {
+                throw file.createError("two columns are named " + column.name());
+            }
+        }
+        return layout;
+    }
+
+    /**
+     * Passes a split's rows to the consumer in file order, in batches that it may retain. The consumer's exceptions
+     * propagate unchanged.
+     *
+     * @param columns the columns to read, matched by {@link ColumnNames#find} and converted to these types
+     */
+    public static void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        AtomicLong rowCount = new AtomicLong();
+        AtomicReference<RuntimeException> consumerFailure = new AtomicReference<>();
+        try {
+            detectFormat(file).read(file, split, columns, batch -> {
+                rowCount.addAndGet(batch.rowCount());
+                try {
+                    consumer.accept(batch);
+                } catch (RuntimeException e) {
+                    consumerFailure.set(e);
+                    throw e;
+                }
+            });
+        } catch (IOException | RuntimeException e) {
+            throw Objects.requireNonNullElseGet(consumerFailure.get(), () -> describeFailure(file, e));
+        }
+        if (rowCount.get() != split.rowCount()) {
+            throw file.createError("expected " + split.rowCount() + " rows from row " + (split.firstRow() + 1)
+                    + " but read " + rowCount + "; the file is damaged or changed while it was read");
+        }
+    }
+
+    private static TableFormat detectFormat(TableFile file) throws IOException {
+        String signature;
+        try (InputStream stream = file.openStream()) {
+            signature = new String(stream.readNBytes(SIGNATURE_BYTES), StandardCharsets.ISO_8859_1);
+        }
+        if (signature.startsWith("PAR1")) {
+            return new ParquetFormat();
+        }
+        if (signature.startsWith("SIMPLE  =")) {
+            return new FitsFormat();
+        }
+        if (signature.startsWith("PK\3\4")) {
+            throw file.createError("this is a ZIP archive or a spreadsheet; extract it, or save it as CSV");
+        }
+        String text = signature.replaceAll("[^!-~]", "");
+        if (text.startsWith("#%ECSV")) {
+            return new EcsvFormat();
+        }
+        return text.startsWith("<") ? new VoTableFormat() : new CsvFormat();
+    }
+
+    private static SkyshardException describeFailure(TableFile file, Exception failure) {
+        if (Thread.currentThread().isInterrupted()) {
+            return new SkyshardException(ErrorCode.CANCELLED, "interrupted while reading " + file.name(), failure);
+        }
+        String problem = "cannot be read";
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof SkyshardException classified) {
+                return classified;
+            }
+            problem = switch (cause) {
+                case NoSuchFileException _ -> "no such file";
+                case AccessDeniedException _ -> "permission denied";
+                case CharacterCodingException _ -> "the text is not valid UTF-8; save the file as UTF-8";
+                case EOFException _ -> "the file is truncated";
+                case SAXParseException e -> "invalid XML at line " + e.getLineNumber() + ": " + e.getMessage();
+                default -> cause.getMessage() == null ? problem : "cannot be read: " + cause.getMessage();
+            };
+        }
+        String message = file.name() + ": "
+                + problem.replace(file.path().toString(), file.name()).replaceAll("\\s+", " ");
+        return new SkyshardException(ErrorCode.INVALID_INPUT, message, failure);
+    }
+}

@@ -1,0 +1,152 @@
+package org.skyshard.ingest.reader;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import ch.randelshofer.fastdoubleparser.JavaFloatParser;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAccessor;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+
+/** The spellings of values in text files. Arguments have no surrounding white space. */
+final class TextValues {
+    private static final Set<String> NULL_SPELLINGS =
+            Set.of("NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>");
+    private static final Set<String> NON_TEXT_NULL_SPELLINGS =
+            Set.of("null", "none", "nan", "-nan", "+nan", "na", "n/a", "nat", "-", "--", "---");
+    private static final Set<String> INFINITY_SPELLINGS =
+            Set.of("inf", "+inf", "-inf", "infinity", "+infinity", "-infinity");
+    private static final int LONGEST_NULL_SPELLING = 4;
+    private static final int MAXIMUM_DECIMAL_DIGITS = 38;
+    private static final int SAFE_LONG_DIGITS = 18;
+    private static final DateTimeFormatter TIMESTAMP_FORMAT = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .optionalStart()
+            .appendLiteral('T')
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .optionalStart()
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private TextValues() {}
+
+    /** Returns whether an unquoted field means NULL in a VARCHAR column. */
+    static boolean isNullText(String text) {
+        return text.isEmpty() || text.length() <= LONGEST_NULL_SPELLING && NULL_SPELLINGS.contains(text);
+    }
+
+    /** Returns whether a field means NULL in a column of any other type. */
+    static boolean isNullValue(String text) {
+        return isNullText(text)
+                || text.length() <= LONGEST_NULL_SPELLING
+                        && NON_TEXT_NULL_SPELLINGS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns the first of BIGINT, DECIMAL, DOUBLE, BOOLEAN, TIMESTAMP and VARCHAR that holds a non-NULL field. */
+    static DataType inferType(String text) {
+        int start = skipSign(text, 0);
+        int end = skipDigits(text, start);
+        int digitCount = end - start;
+        if (end == text.length() && digitCount > 0) {
+            if (digitCount > MAXIMUM_DECIMAL_DIGITS) {
+                return DataType.DOUBLE;
+            }
+            return digitCount <= SAFE_LONG_DIGITS || new BigInteger(text).bitLength() < Long.SIZE
+                    ? DataType.BIGINT
+                    : DataType.DECIMAL;
+        }
+        if (isNumber(text) || isInfinity(text)) {
+            return DataType.DOUBLE;
+        }
+        if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
+            return DataType.BOOLEAN;
+        }
+        return digitCount == 4 && parseTimestamp(text) != null ? DataType.TIMESTAMP : DataType.VARCHAR;
+    }
+
+    /** Returns whether the text is a decimal number, with an optional exponent after E or, as in Fortran, D. */
+    static boolean isNumber(String text) {
+        int start = skipSign(text, 0);
+        int end = skipDigits(text, start);
+        int digitCount = end - start;
+        if (end < text.length() && text.charAt(end) == '.') {
+            start = end + 1;
+            end = skipDigits(text, start);
+            digitCount += end - start;
+        }
+        if (end < text.length()) {
+            char marker = (char) (text.charAt(end) | 0x20);
+            start = skipSign(text, end + 1);
+            // Without the exponent's sign, a D is more likely part of an identifier, such as 12D3.
+            boolean isExponent = marker == 'e' || marker == 'd' && start > end + 1;
+            return isExponent && digitCount > 0 && start < text.length() && skipDigits(text, start) == text.length();
+        }
+        return digitCount > 0;
+    }
+
+    static boolean isInfinity(String text) {
+        return INFINITY_SPELLINGS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    /** Requires {@link #isNumber}. A REAL is rounded once, from the decimal value. */
+    static double parseNumber(String text, DataType type) {
+        String number = normalizeExponent(text);
+        return type == DataType.REAL ? JavaFloatParser.parseFloat(number) : JavaDoubleParser.parseDouble(number);
+    }
+
+    static String normalizeExponent(String number) {
+        return number.replace('D', 'E').replace('d', 'e');
+    }
+
+    static @Nullable Boolean parseBoolean(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> null;
+        };
+    }
+
+    /** Returns an ISO 8601 date or time in UTC, or null if the text is none. */
+    static @Nullable LocalDateTime parseTimestamp(String text) {
+        try {
+            TemporalAccessor fields = TIMESTAMP_FORMAT.parse(text.replace(' ', 'T'));
+            if (fields.isSupported(ChronoField.OFFSET_SECONDS)) {
+                return LocalDateTime.ofInstant(Instant.from(fields), ZoneOffset.UTC);
+            }
+            return fields.isSupported(ChronoField.HOUR_OF_DAY)
+                    ? LocalDateTime.from(fields)
+                    : LocalDate.from(fields).atStartOfDay();
+        } catch (DateTimeException e) {
+            return null;
+        }
+    }
+
+    static long toEpochMicroseconds(LocalDateTime time) {
+        return ChronoUnit.MICROS.between(LocalDate.EPOCH.atStartOfDay(), time.truncatedTo(ChronoUnit.MICROS));
+    }
+
+    private static int skipSign(String text, int index) {
+        return index < text.length() && (text.charAt(index) == '-' || text.charAt(index) == '+') ? index + 1 : index;
+    }
+
+    private static int skipDigits(String text, int start) {
+        int index = start;
+        while (index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9') {
+            index++;
+        }
+        return index;
+    }
+}

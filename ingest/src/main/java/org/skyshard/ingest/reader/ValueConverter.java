@@ -1,0 +1,133 @@
+package org.skyshard.ingest.reader;
+
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDateTime;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ColumnBuilder;
+
+/** Appends a file's values to one column. A value that the column's type cannot hold is an error, never a NULL. */
+final class ValueConverter {
+    private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(38);
+    private static final int MAXIMUM_INTEGER_TEXT_LENGTH = 100;
+    private static final int MAXIMUM_QUOTED_LENGTH = 60;
+
+    private final TableFile file;
+    private final ColumnSchema column;
+    private final ColumnBuilder builder;
+
+    ValueConverter(TableFile file, ColumnSchema column, ColumnBuilder builder) {
+        this.file = file;
+        this.column = column;
+        this.builder = builder;
+    }
+
+    /** Appends null, a Boolean, Number, LocalDateTime or String; a VARCHAR column takes any object as its text. */
+    void append(@Nullable Object value, long row) {
+        if (value == null
+                || (value instanceof Double || value instanceof Float)
+                        && Double.isNaN(((Number) value).doubleValue())) {
+            builder.appendNull();
+        } else if (column.type() == DataType.VARCHAR) {
+            builder.appendObject(value.toString());
+        } else if (!tryAppend(value)) {
+            String text = Ascii.truncate(value.toString(), MAXIMUM_QUOTED_LENGTH, "...");
+            throw file.createError(
+                    row, column.name(), "'" + text.replaceAll("\\s", " ") + "' is not a valid " + column.type());
+        }
+    }
+
+    private boolean tryAppend(Object value) {
+        return switch (value) {
+            case Number number -> tryAppendNumber(number);
+            case Boolean flag -> tryAppendNumber(flag ? 1 : 0);
+            case LocalDateTime time ->
+                column.type() == DataType.TIMESTAMP && tryAppendObject(TextValues.toEpochMicroseconds(time));
+            default -> tryAppendText(value.toString().strip());
+        };
+    }
+
+    private boolean tryAppendText(String text) {
+        if (TextValues.isNullValue(text)) {
+            builder.appendNull();
+            return true;
+        }
+        switch (column.type()) {
+            case BOOLEAN -> {
+                return tryAppendObject(TextValues.parseBoolean(text));
+            }
+            case TIMESTAMP -> {
+                LocalDateTime time = TextValues.parseTimestamp(text);
+                return time != null && tryAppend(time);
+            }
+            case REAL, DOUBLE -> {
+                if (TextValues.isNumber(text)) {
+                    double value = TextValues.parseNumber(text, column.type());
+                    builder.appendDouble(value);
+                    return Double.isFinite(value);
+                }
+                return TextValues.isInfinity(text)
+                        && tryAppendObject(text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+            }
+            default -> {
+                if (TextValues.inferType(text) == DataType.BIGINT) {
+                    return tryAppendInteger(Long.parseLong(text));
+                }
+                return text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
+                        && TextValues.isNumber(text)
+                        && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
+            }
+        }
+    }
+
+    private boolean tryAppendNumber(Number number) {
+        double value = number.doubleValue();
+        return switch (column.type()) {
+            case DOUBLE -> {
+                builder.appendDouble(value);
+                yield true;
+            }
+            case REAL -> {
+                builder.appendDouble(number.floatValue());
+                yield Float.isFinite(number.floatValue()) || Double.isInfinite(value);
+            }
+            case BOOLEAN -> (value == 0 || value == 1) && tryAppendObject(value == 1);
+            case TIMESTAMP -> false;
+            default ->
+                switch (number) {
+                    case BigInteger integer -> tryAppendExact(new BigDecimal(integer));
+                    case BigDecimal decimal -> tryAppendExact(decimal);
+                    case Double _, Float _ -> Double.isFinite(value) && tryAppendExact(new BigDecimal(value));
+                    default -> tryAppendInteger(number.longValue());
+                };
+        };
+    }
+
+    private boolean tryAppendExact(BigDecimal value) {
+        if (value.abs().compareTo(DECIMAL_LIMIT) >= 0
+                || value.stripTrailingZeros().scale() > 0) {
+            return false;
+        }
+        BigInteger integer = value.toBigInteger();
+        return integer.bitLength() < Long.SIZE
+                ? tryAppendInteger(integer.longValue())
+                : column.type() == DataType.DECIMAL && tryAppendObject(integer);
+    }
+
+    private boolean tryAppendInteger(long value) {
+        if (column.type() == DataType.SMALLINT && value != (short) value
+                || column.type() == DataType.INTEGER && value != (int) value) {
+            return false;
+        }
+        builder.appendLong(value);
+        return true;
+    }
+
+    private boolean tryAppendObject(@Nullable Object value) {
+        builder.appendObject(value);
+        return value != null;
+    }
+}
