@@ -1,0 +1,77 @@
+package org.skyshard.common.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.Base64;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * How a client authenticates itself and verifies the server.
+ *
+ * @param authorization the value of the Authorization header
+ * @param trustedCertificates a PEM file that replaces the JDK's certificate authorities
+ */
+public record Credentials(
+        @Nullable String authorization, @Nullable Path trustedCertificates) {
+    public static final Credentials NONE = new Credentials(null, null);
+
+    public static Credentials createBearer(String token) {
+        return new Credentials("Bearer " + token.strip(), null);
+    }
+
+    public static Credentials createBasic(String user, String password) {
+        return new Credentials(
+                "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)), null);
+    }
+
+    /** Reads SKYSHARD_TOKEN, or SKYSHARD_USER and SKYSHARD_PASSWORD, and SKYSHARD_CA_FILE. All are optional. */
+    public static Credentials readEnvironment() {
+        String token = System.getenv("SKYSHARD_TOKEN");
+        String user = System.getenv("SKYSHARD_USER");
+        String certificates = System.getenv("SKYSHARD_CA_FILE");
+        Credentials credentials = token != null
+                ? createBearer(token)
+                : user != null ? createBasic(user, System.getenv().getOrDefault("SKYSHARD_PASSWORD", "")) : NONE;
+        return certificates == null ? credentials : credentials.withTrustedCertificates(Path.of(certificates));
+    }
+
+    public Credentials withTrustedCertificates(Path file) {
+        return new Credentials(authorization, file);
+    }
+
+    static SSLContext createSslContext(Path certificateFile) {
+        try (InputStream input = Files.newInputStream(certificateFile)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                store.setCertificateEntry("authority" + store.size(), certificate);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "cannot read the certificates in " + certificateFile + ": " + e, e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return authorization == null ? "anonymous" : "authenticated";
+    }
+}

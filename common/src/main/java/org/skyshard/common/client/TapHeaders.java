@@ -1,0 +1,15 @@
+package org.skyshard.common.client;
+
+/** The names of Skyshard's HTTP response headers. */
+public final class TapHeaders {
+    /** The release that a result was computed from. */
+    public static final String RELEASE = "Skyshard-Release";
+
+    public static final String ROW_COUNT = "Skyshard-Row-Count";
+    /** Present, with the value {@code true}, if MAXREC removed rows. */
+    public static final String OVERFLOW = "Skyshard-Overflow";
+    /** The name of the ErrorCode of a failed request. */
+    public static final String ERROR_CODE = "Skyshard-Error-Code";
+
+    private TapHeaders() {}
+}

@@ -1,0 +1,117 @@
+package org.skyshard.coordinator.tapschema;
+
+import static com.google.common.base.Strings.emptyToNull;
+import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.coordinator.tapschema.PublishedSchema.Column;
+import org.skyshard.coordinator.tapschema.PublishedSchema.ForeignKey;
+import org.skyshard.coordinator.tapschema.PublishedSchema.Table;
+
+/** Builds the rows of TAP_SCHEMA. */
+public final class TapSchemaTables {
+    private final BatchBuilder schemas = createBuilder(TapSchemaDefinition.SCHEMAS);
+    private final BatchBuilder tables = createBuilder(TapSchemaDefinition.TABLES);
+    private final BatchBuilder columns = createBuilder(TapSchemaDefinition.COLUMNS);
+    private final BatchBuilder keys = createBuilder(TapSchemaDefinition.KEYS);
+    private final BatchBuilder keyColumns = createBuilder(TapSchemaDefinition.KEY_COLUMNS);
+
+    private TapSchemaTables() {}
+
+    /** Returns the five tables, with names such as {@code TAP_SCHEMA.columns}. */
+    public static List<AttachedTable> create(List<ReleaseSchema> published, @Nullable String currentName) {
+        TapSchemaTables rows = new TapSchemaTables();
+        PublishedSchema.describeReleases(published, currentName).forEach(rows::addSchema);
+        return List.of(
+                buildTable(TapSchemaDefinition.SCHEMAS, rows.schemas),
+                buildTable(TapSchemaDefinition.TABLES, rows.tables),
+                buildTable(TapSchemaDefinition.COLUMNS, rows.columns),
+                buildTable(TapSchemaDefinition.KEYS, rows.keys),
+                buildTable(TapSchemaDefinition.KEY_COLUMNS, rows.keyColumns));
+    }
+
+    private void addSchema(PublishedSchema schema) {
+        schemas.appendObjects(schema.name(), null, schema.description(), schemas.getRowCount());
+        for (Table table : schema.tables()) {
+            tables.appendObjects(
+                    schema.name(),
+                    table.name(),
+                    "table",
+                    null,
+                    emptyToNull(table.description()),
+                    tables.getRowCount(),
+                    table.rowCount());
+            for (int index = 0; index < table.columns().size(); index++) {
+                addColumn(table, index);
+            }
+            for (ForeignKey key : table.keys()) {
+                String keyId = table.name() + "." + key.fromColumn();
+                keys.appendObjects(keyId, table.name(), key.targetTable(), null, null);
+                keyColumns.appendObjects(keyId, key.fromColumn(), key.targetColumn());
+            }
+        }
+    }
+
+    private void addColumn(Table table, int index) {
+        Column column = table.columns().get(index);
+        VoTableType type = VoTableType.fromDataType(column.source().type());
+        columns.appendObjects(
+                table.name(),
+                column.name(),
+                type.datatype(),
+                type.arraysize(),
+                type.xtype(),
+                null,
+                emptyToNull(column.source().description()),
+                null,
+                emptyToNull(column.source().unit()),
+                emptyToNull(column.ucd()),
+                column.indexed() ? 1 : 0,
+                1,
+                column.standard() ? 1 : 0,
+                index);
+    }
+
+    private static BatchBuilder createBuilder(Table table) {
+        return new BatchBuilder(
+                table.columns().stream().map(column -> column.source().type()).toList());
+    }
+
+    private static AttachedTable buildTable(Table table, BatchBuilder builder) {
+        Batch batch = builder.build();
+        int rowCount = batch.rowCount();
+        List<ColumnSchema> columns =
+                table.columns().stream().map(Column::source).toList();
+        List<ColumnStatistics> statistics = batch.columns().stream()
+                .map(vector -> new ColumnStatistics(
+                        IntStream.range(0, rowCount).filter(vector::isNull).count(),
+                        Double.NEGATIVE_INFINITY,
+                        Double.POSITIVE_INFINITY,
+                        rowCount,
+                        16L * rowCount))
+                .toList();
+        return new AttachedTable(
+                new TableSchema(
+                        table.name(),
+                        TableKind.ATTACHED,
+                        table.description(),
+                        columns,
+                        NO_COLUMN,
+                        NO_COLUMN,
+                        NO_COLUMN,
+                        "",
+                        rowCount,
+                        statistics),
+                List.of(batch));
+    }
+}

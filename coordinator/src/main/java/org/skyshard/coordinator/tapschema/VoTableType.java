@@ -1,0 +1,24 @@
+package org.skyshard.coordinator.tapschema;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+
+/** The VOTable attributes of a SQL type. */
+public record VoTableType(
+        String datatype,
+        @Nullable String arraysize,
+        @Nullable String xtype) {
+    /** Text is unicodeChar because char is limited to ASCII. */
+    public static VoTableType fromDataType(DataType type) {
+        return switch (type) {
+            case BOOLEAN -> new VoTableType("boolean", null, null);
+            case SMALLINT -> new VoTableType("short", null, null);
+            case INTEGER -> new VoTableType("int", null, null);
+            case BIGINT, DECIMAL -> new VoTableType("long", null, null);
+            case REAL -> new VoTableType("float", null, null);
+            case DOUBLE -> new VoTableType("double", null, null);
+            case VARCHAR, BINARY -> new VoTableType("unicodeChar", "*", null);
+            case TIMESTAMP -> new VoTableType("char", "*", "timestamp");
+        };
+    }
+}

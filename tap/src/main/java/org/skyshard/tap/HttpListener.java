@@ -1,0 +1,99 @@
+package org.skyshard.tap;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** The Jetty server: platform threads select, and each request runs on a virtual thread. */
+final class HttpListener implements AutoCloseable {
+    /** Applies to an unused connection and to a blocked read or write, not to a request that waits for its query. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final int MAX_REQUEST_HEADER_BYTES = 256 << 10;
+
+    private final Server server;
+    private final ServerConnector connector;
+
+    HttpListener(TapOptions options, TapConfiguration configuration, Handler handler) {
+        QueuedThreadPool threadPool = new QueuedThreadPool(64, 4);
+        threadPool.setName("http");
+        threadPool.setReservedThreads(0);
+        threadPool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server = new Server(threadPool);
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
+        SslContextFactory.Server tls = null;
+        if (configuration.tls() != null && options.configurationFile() != null) {
+            Path baseDirectory = options.configurationFile().toAbsolutePath().resolveSibling("");
+            tls = configuration.tls().createContextFactory(baseDirectory);
+            http.addCustomizer(new SecureRequestCustomizer(false));
+        }
+        int selectorCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        connector = new ServerConnector(
+                server, 1, selectorCount, AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+        connector.setHost(options.host());
+        connector.setPort(options.port());
+        connector.setAcceptQueueSize(4096);
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        server.addConnector(connector);
+        server.setHandler(handler);
+        try {
+            server.start();
+        } catch (Exception e) {
+            close();
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot serve HTTP on " + options.host() + ":" + options.port() + ": "
+                            + (e.getCause() == null ? e : e.getCause()).getMessage(),
+                    e);
+        }
+    }
+
+    /** Refuses an address beyond loopback unless users authenticate, over TLS here or at a proxy. */
+    static void checkAddress(String host, TapConfiguration configuration, boolean hasCredentials) {
+        try {
+            if (InetAddress.getByName(host).isLoopbackAddress()) {
+                return;
+            }
+        } catch (UnknownHostException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "unknown host " + host, e);
+        }
+        String prefix = "refusing to serve HTTP on " + host + ", which is not a loopback address, without ";
+        if (!hasCredentials) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, prefix + "credentials: set users or oidc in the HTTP configuration file");
+        }
+        if (configuration.tls() == null && configuration.publicUrl() == null) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    prefix + "TLS: set tls, or the public_url of a proxy, in the HTTP configuration file");
+        }
+    }
+
+    int getPort() {
+        return connector.getLocalPort();
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.stop();
+        } catch (Exception e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+}

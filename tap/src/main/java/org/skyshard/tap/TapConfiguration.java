@@ -1,0 +1,82 @@
+package org.skyshard.tap;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.tap.security.Account;
+import org.skyshard.tap.security.OidcSettings;
+import org.skyshard.tap.security.Quota;
+import org.skyshard.tap.security.TlsSettings;
+
+/**
+ * The contents of the HTTP configuration file, which docs/security.md describes.
+ *
+ * @param publicUrl the base URL behind a proxy or load balancer
+ * @param allowAnonymous whether callers without credentials may query when credentials are configured
+ * @param quota the default for every user
+ * @param userQuotas overrides by user name
+ */
+public record TapConfiguration(
+        @Nullable URI publicUrl,
+        @Nullable TlsSettings tls,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Account> users,
+        @Nullable OidcSettings oidc,
+        boolean allowAnonymous,
+        @Nullable Long maxUploadBytes,
+        @Nullable Long maxUploadRows,
+        @Nullable Quota quota,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas) {
+    public static final TapConfiguration DEFAULT =
+            new TapConfiguration(null, null, List.of(), null, false, null, null, null, Map.of());
+
+    public static TapConfiguration readFile(Path file) {
+        try {
+            return YAMLMapper.builder()
+                    .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                    .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+                    .build()
+                    .readValue(file.toFile(), TapConfiguration.class);
+        } catch (UnrecognizedPropertyException e) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    file + ": unknown key " + e.getPropertyName() + "; expected one of " + e.getKnownPropertyIds(),
+                    e);
+        } catch (JsonProcessingException e) {
+            String cause = e.getCause() instanceof SkyshardException invalid
+                    ? invalid.getMessage()
+                    : e.getOriginalMessage().replaceAll("\\s+", " ");
+            String position =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, file + position + ": " + cause, e);
+        } catch (IOException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "cannot read " + e.getMessage(), e);
+        }
+    }
+
+    public long getUploadByteLimit() {
+        return Objects.requireNonNullElse(maxUploadBytes, 256L << 20);
+    }
+
+    public long getUploadRowLimit() {
+        return Objects.requireNonNullElse(maxUploadRows, 5_000_000L);
+    }
+
+    public Quota getQuota(String userName) {
+        Quota defaultQuota = Objects.requireNonNullElse(quota, Quota.UNLIMITED);
+        Quota override = userQuotas.get(userName);
+        return override == null ? defaultQuota : override.withDefaults(defaultQuota);
+    }
+}

@@ -1,0 +1,2 @@
+/** The web console and its JSON endpoints. */
+package org.skyshard.tap.console;

@@ -1,0 +1,2 @@
+/** Result encoders. */
+package org.skyshard.tap.format;

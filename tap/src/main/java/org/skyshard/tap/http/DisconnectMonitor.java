@@ -1,0 +1,70 @@
+package org.skyshard.tap.http;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Interrupts blocked request threads whose clients have disconnected. HTTP/1.1 gives no notice while a handler runs,
+ * so one thread polls their sockets; a call that returns between two polls costs no system call.
+ */
+public final class DisconnectMonitor implements AutoCloseable {
+    private static final long POLL_INTERVAL_MILLIS = 250;
+
+    private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("http-disconnect-monitor").daemon().factory());
+
+    public DisconnectMonitor() {
+        var _ = timer.scheduleWithFixedDelay(
+                () -> registrations.forEach(Registration::pollConnection),
+                POLL_INTERVAL_MILLIS,
+                POLL_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs an action that neither reads the request nor touches the response. */
+    public <T> T runWhileConnected(HttpCall call, Supplier<T> action) {
+        Registration registration = new Registration(call);
+        registrations.add(registration);
+        try {
+            return action.get();
+        } finally {
+            registration.stopPolling();
+            registrations.remove(registration);
+            Thread.interrupted();
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private static final class Registration {
+        private final HttpCall call;
+        private final Thread thread = Thread.currentThread();
+
+        @GuardedBy("this")
+        private boolean polling = true;
+
+        Registration(HttpCall call) {
+            this.call = call;
+        }
+
+        synchronized void pollConnection() {
+            if (polling && call.isDisconnected()) {
+                polling = false;
+                thread.interrupt();
+            }
+        }
+
+        synchronized void stopPolling() {
+            polling = false;
+        }
+    }
+}

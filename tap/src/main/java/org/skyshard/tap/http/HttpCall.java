@@ -1,0 +1,203 @@
+package org.skyshard.tap.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.io.ByteStreams;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.tap.security.User;
+
+/** One request and its response, for one thread. Writes block. The status is 200 unless it is set. */
+public final class HttpCall {
+    private static final long MAX_DISCARDED_BYTES = 1L << 30;
+
+    private final Request request;
+    private final Response response;
+    private final RequestSettings settings;
+    private Map<String, String> pathParameters = Map.of();
+    private @Nullable RequestParameters parameters;
+    private @Nullable User user;
+
+    HttpCall(Request request, Response response, RequestSettings settings) {
+        this.request = request;
+        this.response = response;
+        this.settings = settings;
+    }
+
+    public String getMethod() {
+        return request.getMethod();
+    }
+
+    public String getPath() {
+        return Request.getPathInContext(request);
+    }
+
+    /** Returns the URL, without a final slash, under which the client reaches this server. */
+    public String getBaseUrl() {
+        return settings.publicUrl() != null
+                ? settings.publicUrl().toString().replaceFirst("/+$", "")
+                : request.getHttpURI().getScheme() + "://"
+                        + request.getHttpURI().getAuthority();
+    }
+
+    public String getClientAddress() {
+        return Request.getRemoteAddr(request);
+    }
+
+    public @Nullable String getHeader(String name) {
+        return request.getHeaders().get(name);
+    }
+
+    /** Returns the caller of a route that is not PUBLIC. */
+    public User getUser() {
+        return Objects.requireNonNull(user, "a PUBLIC route has no user");
+    }
+
+    /** Returns the decoded path segment that matched {@code {name}} in the route's pattern. */
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), name);
+    }
+
+    public RequestParameters getParameters() {
+        if (parameters == null) {
+            parameters = new RequestParameters(request, settings);
+        }
+        return parameters;
+    }
+
+    /** Returns the request body as a stream of any length. */
+    public InputStream openBody() {
+        return Content.Source.asInputStream(request);
+    }
+
+    /** Parses the request body with {@link Json#MAPPER}. */
+    public <T> T readJson(Class<T> type) throws IOException {
+        try {
+            return Json.MAPPER.readValue(ByteStreams.limit(openBody(), RequestParameters.MAX_TEXT_BYTES), type);
+        } catch (JsonProcessingException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "invalid JSON body: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    public int getStatus() {
+        return response.getStatus() == 0 ? HttpStatus.OK_200 : response.getStatus();
+    }
+
+    public void setStatus(int status) {
+        response.setStatus(status);
+    }
+
+    public void setHeader(String name, String value) {
+        response.getHeaders().put(name, value);
+    }
+
+    public void sendJson(Object value) throws IOException {
+        sendBytes("application/json", ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(value)));
+    }
+
+    public void sendText(String text) throws IOException {
+        sendText("text/plain;charset=utf-8", text);
+    }
+
+    public void sendText(String contentType, String text) throws IOException {
+        sendBytes(contentType, ByteBuffer.wrap(text.getBytes(UTF_8)));
+    }
+
+    /** Sends the headers and the whole body in one write. */
+    public void sendBytes(String contentType, ByteBuffer body) throws IOException {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+        writeBody(body, true);
+    }
+
+    /** Answers 303 with a path under the base URL. */
+    public void sendRedirect(String path) throws IOException {
+        setStatus(HttpStatus.SEE_OTHER_303);
+        response.getHeaders().put(HttpHeader.LOCATION, getBaseUrl() + path);
+        writeBody(BufferUtil.EMPTY_BUFFER, true);
+    }
+
+    /** Sends part of the body. The response is complete only after a last write, or when the handler returns. */
+    public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
+        Content.Sink.write(response, last, bytes);
+    }
+
+    /** Returns an unbuffered stream for the body. Closing it does not end the response, so a failure still breaks it. */
+    public OutputStream openResponse(String contentType) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+        return new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value});
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                writeBody(ByteBuffer.wrap(bytes, offset, length), false);
+            }
+        };
+    }
+
+    public boolean isCommitted() {
+        return response.isCommitted();
+    }
+
+    /**
+     * Returns true if the client has closed the connection. Call it only after reading the request and before starting
+     * the response; another thread may call it in that interval.
+     */
+    boolean isDisconnected() {
+        try {
+            int byteCount = request.getConnectionMetaData()
+                    .getConnection()
+                    .getEndPoint()
+                    .fill(BufferUtil.allocate(1));
+            if (byteCount > 0) {
+                // That byte began a pipelined request, which the client repeats when this connection closes.
+                response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+            }
+            return byteCount < 0;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    /** Reads the rest of the request: most clients do not read an early error response before they finish sending. */
+    void discardBody() throws IOException {
+        if (request.getLength() > 0 && request.getLength() <= MAX_DISCARDED_BYTES && getHeader("Expect") == null) {
+            Content.Source.consumeAll(request);
+        }
+    }
+
+    String getHost() {
+        return Request.getServerName(request);
+    }
+
+    void setPathParameters(Map<String, String> pathParameters) {
+        this.pathParameters = pathParameters;
+    }
+
+    void setUser(User user) {
+        this.user = user;
+    }
+
+    void releaseParts() {
+        if (parameters != null) {
+            parameters.releaseParts();
+        }
+    }
+}

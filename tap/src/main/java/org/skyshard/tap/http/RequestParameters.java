@@ -1,0 +1,112 @@
+package org.skyshard.tap.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.MultiPart;
+import org.eclipse.jetty.http.MultiPartConfig;
+import org.eclipse.jetty.http.MultiPartFormData;
+import org.eclipse.jetty.server.FormFields;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** The parameters of a request's query string and form body, by upper-case name, and its uploaded files. */
+public final class RequestParameters {
+    /** The limit on a URL-encoded or JSON body, and on each multipart field that is not a file. */
+    public static final int MAX_TEXT_BYTES = 16 << 20;
+
+    private static final int MAX_FIELD_COUNT = 256;
+
+    private final Map<String, List<String>> values = new LinkedHashMap<>();
+    private MultiPartFormData.@Nullable Parts parts;
+
+    RequestParameters(Request request, RequestSettings settings) {
+        String contentType = String.valueOf(request.getHeaders().get(HttpHeader.CONTENT_TYPE));
+        boolean isMultipart = contentType.regionMatches(true, 0, "multipart/form-data", 0, 19);
+        long maxBytes = isMultipart ? settings.maxUploadBytes() : MAX_TEXT_BYTES;
+        if (request.getLength() > maxBytes) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the request has " + request.getLength() + " bytes; the limit for "
+                            + (isMultipart ? "uploads (max_upload_bytes)" : "forms") + " is " + maxBytes);
+        }
+        try {
+            addFields(Request.extractQueryParameters(request));
+            if (isMultipart) {
+                readParts(request, contentType, settings);
+            } else {
+                addFields(FormFields.getFields(request, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
+            }
+        } catch (RuntimeException e) {
+            releaseParts();
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "cannot read the request's parameters: "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    /** Returns the value of a parameter, or null. Repeating it with another value is an error. */
+    public @Nullable String getValue(String upperCaseName) {
+        List<String> list = getValues(upperCaseName);
+        if (list.size() > 1 && Collections.frequency(list, list.getFirst()) != list.size()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "parameter " + upperCaseName + " has several different values");
+        }
+        return list.isEmpty() ? null : list.getFirst();
+    }
+
+    public List<String> getValues(String upperCaseName) {
+        return values.getOrDefault(upperCaseName, List.of());
+    }
+
+    /** Returns the multipart part with exactly this name. It is valid until the route handler returns. */
+    public MultiPart.@Nullable Part getPart(String name) {
+        return parts == null ? null : parts.getFirst(name);
+    }
+
+    void releaseParts() {
+        if (parts != null) {
+            parts.close();
+        }
+    }
+
+    private void readParts(Request request, String contentType, RequestSettings settings) {
+        MultiPartConfig config = new MultiPartConfig.Builder()
+                .location(settings.temporaryDirectory())
+                .maxParts(MAX_FIELD_COUNT)
+                .maxSize(settings.maxUploadBytes())
+                .maxPartSize(settings.maxUploadBytes())
+                .maxMemoryPartSize(256 << 10)
+                .useFilesForPartsWithoutFileName(true)
+                .build();
+        parts = MultiPartFormData.getParts(request, request, contentType, config);
+        for (MultiPart.Part part : parts) {
+            if (part.getName() != null && part.getFileName() == null && part.getLength() <= MAX_TEXT_BYTES) {
+                addValue(part.getName(), part.getContentAsString(UTF_8));
+            }
+        }
+    }
+
+    private void addFields(Fields fields) {
+        for (Fields.Field field : fields) {
+            field.getValues().forEach(value -> addValue(field.getName(), value));
+        }
+    }
+
+    private void addValue(String name, String value) {
+        values.computeIfAbsent(name.toUpperCase(Locale.ROOT), _ -> new ArrayList<>(1))
+                .add(value);
+    }
+}

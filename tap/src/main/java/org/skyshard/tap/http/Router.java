@@ -1,0 +1,168 @@
+package org.skyshard.tap.http;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapHeaders;
+import org.skyshard.tap.security.Authenticator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Dispatches each request to the first matching route, after checking its access. Add all routes before the start. */
+public final class Router extends Handler.Abstract {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+    private record Route(String method, String[] segments, Access access, RouteHandler handler) {}
+
+    private final List<Route> routes = new ArrayList<>();
+    private final Authenticator authenticator;
+    private final RequestSettings settings;
+    private final ErrorWriter errorWriter;
+    private final Consumer<HttpCall> completionListener;
+
+    public Router(
+            Authenticator authenticator,
+            RequestSettings settings,
+            ErrorWriter errorWriter,
+            Consumer<HttpCall> completionListener) {
+        this.authenticator = authenticator;
+        this.settings = settings;
+        this.errorWriter = errorWriter;
+        this.completionListener = completionListener;
+    }
+
+    /** Adds a route for a pattern such as {@code /admin/releases/{name}/publish}. A GET route also answers HEAD. */
+    public void addRoute(String method, String pattern, Access access, RouteHandler handler) {
+        routes.add(new Route(method, pattern.split("/"), access, handler));
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        HttpCall call = new HttpCall(request, response, settings);
+        Throwable abortCause = null;
+        try {
+            dispatchCall(call, request, response);
+        } catch (Throwable failure) {
+            abortCause = reportFailure(call, response, failure);
+        } finally {
+            Thread.interrupted();
+            call.releaseParts();
+        }
+        completionListener.accept(call);
+        if (abortCause == null) {
+            callback.succeeded();
+        } else {
+            callback.failed(abortCause);
+        }
+        return true;
+    }
+
+    private void dispatchCall(HttpCall call, Request request, Response response) throws IOException {
+        String method = request.getMethod().equals("HEAD") ? "GET" : request.getMethod();
+        String[] segments = call.getPath().split("/");
+        Set<String> allowedMethods = new TreeSet<>();
+        for (Route route : routes) {
+            Map<String, String> pathParameters = matchSegments(route.segments(), segments);
+            if (pathParameters != null && route.method().equals(method)) {
+                call.setPathParameters(pathParameters);
+                checkAccess(call, route.access());
+                route.handler().handleCall(call);
+                return;
+            } else if (pathParameters != null) {
+                allowedMethods.add(route.method());
+            }
+        }
+        if (allowedMethods.isEmpty()) {
+            throw new SkyshardException(ErrorCode.NOT_FOUND, "unknown path " + call.getPath());
+        }
+        response.getHeaders().put(HttpHeader.ALLOW, String.join(", ", allowedMethods));
+        call.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
+        errorWriter.sendError(call, "method " + method + " is not allowed here; use one of " + allowedMethods);
+    }
+
+    private static @Nullable Map<String, String> matchSegments(String[] pattern, String[] segments) {
+        if (pattern.length != segments.length) {
+            return null;
+        }
+        Map<String, String> parameters = new HashMap<>();
+        for (int index = 0; index < pattern.length; index++) {
+            String expected = pattern[index];
+            if (expected.startsWith("{")) {
+                parameters.put(expected.substring(1, expected.length() - 1), URIUtil.decodePath(segments[index]));
+            } else if (!expected.equals(segments[index])) {
+                return null;
+            }
+        }
+        return parameters;
+    }
+
+    private void checkAccess(HttpCall call, Access access) {
+        if (access == Access.PUBLIC) {
+            return;
+        }
+        BrowserGuard.checkRequest(call, authenticator.hasCredentials(), settings.publicUrl());
+        call.setUser(authenticator.authenticateUser(call.getHeader("Authorization")));
+        if (access == Access.OPERATOR && !call.getUser().operator()) {
+            throw new SkyshardException(
+                    call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
+                    "user " + call.getUser().name() + " lacks the operator role, which " + call.getPath()
+                            + " requires");
+        }
+    }
+
+    /** Sends an error response if that is still possible; otherwise returns the cause to abort the connection with. */
+    private @Nullable Throwable reportFailure(HttpCall call, Response response, Throwable failure) {
+        Thread.interrupted();
+        SkyshardException error = SkyshardException.classify(failure);
+        if (error.getCode() == ErrorCode.INTERNAL) {
+            LOG.error("request failed: path={}", call.getPath(), failure);
+        }
+        if (response.isCommitted()) {
+            return failure;
+        }
+        try {
+            response.reset();
+            call.setStatus(getStatus(error.getCode()));
+            call.setHeader(TapHeaders.ERROR_CODE, error.getCode().name());
+            // A challenge would make a browser open its own password dialog over the console's.
+            if (error.getCode() == ErrorCode.UNAUTHENTICATED && call.getHeader("X-Requested-With") == null) {
+                authenticator
+                        .getChallenges()
+                        .forEach(value -> response.getHeaders().add(HttpHeader.WWW_AUTHENTICATE, value));
+            }
+            call.discardBody();
+            errorWriter.sendError(call, error.getMessage());
+            return null;
+        } catch (IOException | RuntimeException e) {
+            return e;
+        }
+    }
+
+    private static int getStatus(ErrorCode code) {
+        return switch (code) {
+            case INVALID_QUERY, INVALID_INPUT, LIMIT_EXCEEDED -> HttpStatus.BAD_REQUEST_400;
+            case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED_401;
+            case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
+            case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+            case CONFLICT -> HttpStatus.CONFLICT_409;
+            case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR_500;
+            case CANCELLED, CHUNKS_UNAVAILABLE, UNAVAILABLE, CORRUPT_DATA, RESOURCE_EXHAUSTED ->
+                HttpStatus.SERVICE_UNAVAILABLE_503;
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Routing and blocking request handling on Jetty. */
+package org.skyshard.tap.http;

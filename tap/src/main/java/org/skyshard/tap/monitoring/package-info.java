@@ -1,0 +1,2 @@
+/** Metrics, health checks and the query log. */
+package org.skyshard.tap.monitoring;

@@ -1,0 +1,2 @@
+/** TAP, UWS and VOSI. */
+package org.skyshard.tap.protocol;

@@ -1,0 +1,156 @@
+package org.skyshard.tap.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.tap.security.JwtVerifier.Identity;
+
+/** Turns an Authorization header into a user. Thread-safe. */
+public final class Authenticator implements AutoCloseable {
+    private static final int MAX_QUEUED_PASSWORD_CHECKS = 1024;
+
+    private final Map<String, Account> accountsByName = new HashMap<>();
+    private final Map<String, User> usersByTokenHash = new HashMap<>();
+    private final @Nullable JwtVerifier jwtVerifier;
+    private final boolean allowAnonymous;
+
+    /** Verified credentials by the hash of their header: bcrypt and signature checks cost far more than a lookup. */
+    private final Cache<String, Identity> verifiedIdentities = Caffeine.newBuilder()
+            .maximumSize(100_000)
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .build();
+
+    /** bcrypt would occupy a virtual thread's carrier, so wrong passwords could delay everyone's lookups. */
+    private final ExecutorService passwordExecutor = new ThreadPoolExecutor(
+            2,
+            2,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_PASSWORD_CHECKS),
+            Thread.ofPlatform().name("password-check-", 0).daemon().factory());
+
+    public Authenticator(List<Account> accounts, @Nullable OidcSettings oidc, boolean allowAnonymous) {
+        for (Account account : accounts) {
+            if (accountsByName.put(account.name(), account) != null
+                    || (account.tokenSha256() != null
+                            && usersByTokenHash.put(account.tokenSha256(), createUser(account)) != null)) {
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT, "user " + account.name() + " repeats another user's name or token");
+            }
+        }
+        jwtVerifier = oidc == null ? null : new JwtVerifier(oidc);
+        this.allowAnonymous = allowAnonymous;
+    }
+
+    /** Returns false if nobody can authenticate, in which case every caller is an anonymous operator. */
+    public boolean hasCredentials() {
+        return !accountsByName.isEmpty() || jwtVerifier != null;
+    }
+
+    public boolean allowsAnonymous() {
+        return allowAnonymous || !hasCredentials();
+    }
+
+    /** Returns the values of the WWW-Authenticate header. */
+    public List<String> getChallenges() {
+        return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
+    }
+
+    public User authenticateUser(@Nullable String header) {
+        if (!hasCredentials() || (header == null && allowAnonymous)) {
+            return new User(User.ANONYMOUS_NAME, !hasCredentials());
+        }
+        if (header == null) {
+            throw createError("authentication is required: send a bearer token, or a user name and password");
+        }
+        String cacheKey = Passwords.hashToken(header);
+        Identity identity = verifiedIdentities.getIfPresent(cacheKey);
+        if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
+            identity = verifyHeader(header, cacheKey);
+            verifiedIdentities.put(cacheKey, identity);
+        }
+        return identity.user();
+    }
+
+    @Override
+    public void close() {
+        passwordExecutor.shutdownNow();
+    }
+
+    private Identity verifyHeader(String header, String cacheKey) {
+        String[] words = header.strip().split(" +", 2);
+        if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
+            User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
+            if (user != null) {
+                return new Identity(user, Instant.MAX);
+            } else if (jwtVerifier != null) {
+                return jwtVerifier.verifyToken(words[1]);
+            }
+            throw createError("invalid bearer token");
+        } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
+            return verifyBasic(words[1], cacheKey);
+        }
+        throw createError("unsupported Authorization header: use Bearer or Basic");
+    }
+
+    private Identity verifyBasic(String encoded, String cacheKey) {
+        String[] fields;
+        try {
+            fields = new String(Base64.getDecoder().decode(encoded), UTF_8).split(":", 2);
+        } catch (IllegalArgumentException e) {
+            throw createError("Basic credentials are not valid Base64");
+        }
+        String password = fields.length == 2 ? fields[1] : "";
+        // Clients that know only Basic, such as TOPCAT, can send a bearer token as the password.
+        User tokenUser = usersByTokenHash.get(Passwords.hashToken(password));
+        if (tokenUser != null && tokenUser.name().equals(fields[0])) {
+            return new Identity(tokenUser, Instant.MAX);
+        } else if (jwtVerifier != null && fields[0].equals("oidc")) {
+            return jwtVerifier.verifyToken(password);
+        }
+        try {
+            return passwordExecutor
+                    .submit(() -> verifiedIdentities.get(cacheKey, _ -> verifyPassword(fields[0], password)))
+                    .get();
+        } catch (RejectedExecutionException e) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later", e);
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private Identity verifyPassword(String name, String password) {
+        Account account = accountsByName.get(name);
+        if (account == null || account.passwordBcrypt() == null) {
+            // Take as long as a real check, so that timing does not reveal which names exist.
+            Passwords.hashPassword(password);
+        } else if (Passwords.verifyPassword(password, account.passwordBcrypt())) {
+            return new Identity(createUser(account), Instant.MAX);
+        }
+        throw createError("wrong user name or password");
+    }
+
+    private static User createUser(Account account) {
+        return new User(account.name(), account.operator());
+    }
+
+    private static SkyshardException createError(String message) {
+        return new SkyshardException(ErrorCode.UNAUTHENTICATED, message);
+    }
+}

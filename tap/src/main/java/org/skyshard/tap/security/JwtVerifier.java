@@ -1,0 +1,86 @@
+package org.skyshard.tap.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import java.net.MalformedURLException;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** Verifies the signature, issuer, audience and lifetime of a JWT. Thread-safe. */
+final class JwtVerifier {
+    /** Separates the provider's users from configured accounts, whose names cannot contain a colon. */
+    private static final String NAME_PREFIX = "oidc:";
+
+    private static final int FETCH_TIMEOUT_MILLIS = 5000;
+    private static final int MAX_KEY_SET_BYTES = 1 << 20;
+
+    record Identity(User user, Instant expirationTime) {}
+
+    private final OidcSettings settings;
+    private final String userClaim;
+    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+
+    JwtVerifier(OidcSettings settings) {
+        this.settings = settings;
+        userClaim = Objects.requireNonNullElse(settings.userClaim(), "sub");
+        Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
+        algorithms.addAll(JWSAlgorithm.Family.EC);
+        try {
+            processor.setJWSKeySelector(new JWSVerificationKeySelector<>(
+                    algorithms,
+                    JWKSourceBuilder.create(
+                                    settings.jwksUrl().toURL(),
+                                    new DefaultResourceRetriever(
+                                            FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
+                            .outageTolerant(true)
+                            .build()));
+        } catch (MalformedURLException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "invalid jwks_url " + settings.jwksUrl(), e);
+        }
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                settings.audience(),
+                new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
+                Set.of("exp", userClaim)));
+    }
+
+    Identity verifyToken(String token) {
+        try {
+            JWTClaimsSet claims = processor.process(token, null);
+            String name = claims.getStringClaim(userClaim);
+            if (name == null || name.isEmpty() || claims.getExpirationTime() == null) {
+                throw new BadJOSEException("claim " + userClaim + " or exp is empty");
+            }
+            boolean operator = settings.operatorGroup() != null
+                    && claims.getClaim(Objects.requireNonNullElse(settings.groupsClaim(), "groups"))
+                            instanceof List<?> groups
+                    && groups.contains(settings.operatorGroup());
+            return new Identity(
+                    new User(NAME_PREFIX + name, operator),
+                    claims.getExpirationTime().toInstant());
+        } catch (KeySourceException e) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "cannot load the identity provider's keys: " + e.getMessage(), e);
+        } catch (ParseException | BadJOSEException | JOSEException e) {
+            throw new SkyshardException(ErrorCode.UNAUTHENTICATED, "invalid bearer token: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package org.skyshard.tap.security;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One user's limits. An absent value is no limit.
+ *
+ * @param maxSyncQueries synchronous queries in progress on one coordinator
+ * @param maxActiveJobs jobs that are PENDING, QUEUED or EXECUTING
+ * @param maxStoredJobs jobs in any phase
+ * @param maxStoredRows the rows of all stored results, at which new jobs are refused
+ */
+public record Quota(
+        @Nullable Integer maxSyncQueries,
+        @Nullable Integer maxActiveJobs,
+        @Nullable Integer maxStoredJobs,
+        @Nullable Long maxStoredRows) {
+    public static final Quota UNLIMITED = new Quota(null, null, null, null);
+
+    public Quota withDefaults(Quota defaults) {
+        return new Quota(
+                maxSyncQueries != null ? maxSyncQueries : defaults.maxSyncQueries,
+                maxActiveJobs != null ? maxActiveJobs : defaults.maxActiveJobs,
+                maxStoredJobs != null ? maxStoredJobs : defaults.maxStoredJobs,
+                maxStoredRows != null ? maxStoredRows : defaults.maxStoredRows);
+    }
+}

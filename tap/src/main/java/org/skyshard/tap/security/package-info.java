@@ -1,0 +1,2 @@
+/** Authentication of users and operators. */
+package org.skyshard.tap.security;
