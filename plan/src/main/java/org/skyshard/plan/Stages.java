@@ -1,0 +1,34 @@
+package org.skyshard.plan;
+
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Properties of a stage that follow from its operator tree. */
+public final class Stages {
+    private Stages() {}
+
+    public static Stream<PlanNode> streamNodes(PlanNode root) {
+        return Stream.concat(Stream.of(root), root.getInputsList().stream().flatMap(Stages::streamNodes));
+    }
+
+    public static Stream<Scan> streamScans(Stage stage) {
+        return streamNodes(stage.getRoot()).filter(PlanNode::hasScan).map(PlanNode::getScan);
+    }
+
+    public static boolean hasScan(Stage stage, Scan.Source source) {
+        return streamScans(stage).anyMatch(scan -> scan.getSource() == source);
+    }
+
+    /** Returns the IDs of the stages whose output this stage reads. */
+    public static SortedSet<Integer> getInputStages(Stage stage) {
+        SortedSet<Integer> ids = new TreeSet<>();
+        streamNodes(stage.getRoot())
+                .filter(PlanNode::hasStageInput)
+                .forEach(node -> ids.add(node.getStageInput().getStage()));
+        if (stage.getOutput().getKind() == StageOutput.Kind.RANGE) {
+            ids.add(stage.getOutput().getSampleStage());
+        }
+        return ids;
+    }
+}
