@@ -1,0 +1,172 @@
+package org.skyshard.executor.join;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.PlanNode;
+
+/**
+ * The right input of a Join or NeighborJoin. One thread pushes the rows and seals the build with {@link #finishUnit};
+ * any number of probes on any threads may then use it. Rows that exceed the memory go to disk. Every probe keeps the
+ * order of its left rows, and emits unmatched right rows last.
+ */
+public final class JoinBuild implements Operator {
+    private final JoinDefinition definition;
+    private final ExecutionContext context;
+    private final MemoryReservation memory;
+    private BatchBuilder rows;
+    private @Nullable JoinTable table;
+    private int tableRowCount;
+    private @Nullable JoinSpill spill;
+
+    private JoinBuild(PlanNode node, ExecutionContext context) {
+        definition = JoinDefinition.create(node);
+        this.context = context;
+        memory = new MemoryReservation(context.getMemory());
+        rows = new BatchBuilder(definition.rightTypes());
+    }
+
+    public static JoinBuild create(PlanNode node, ExecutionContext context) {
+        return new JoinBuild(node, context);
+    }
+
+    /** Returns the operator for the left input. The build must be sealed while the probe consumes or finishes a unit. */
+    public Operator createProbe(Operator downstream) {
+        return new Probe(downstream);
+    }
+
+    @Override
+    public void consume(RowBatch batch) {
+        if (spill != null) {
+            Selection selection = batch.getSelection();
+            spill.append(
+                    RowCopier.viewColumns(batch, rows.getColumnCount()), selection.getRows(), selection.getCount());
+            return;
+        }
+        RowCopier.appendSelected(batch, rows);
+        if (!memory.tryResize(definition.estimateTableBytes(rows))) {
+            spillRows();
+        }
+    }
+
+    @Override
+    public void finishUnit() {
+        if (spill != null) {
+            spill.getFiles().finishWriting();
+        } else {
+            tableRowCount = rows.getRowCount();
+            table = definition.createTable(rows.build());
+        }
+    }
+
+    @Override
+    public void flush() {}
+
+    /** Discards the rows, so that the next unit's can be pushed. */
+    public void reset() {
+        table = null;
+        if (rows.getRowCount() > 0) {
+            rows = new BatchBuilder(definition.rightTypes());
+        }
+        memory.close();
+        if (spill != null) {
+            spill.close();
+            spill = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        reset();
+    }
+
+    private void spillRows() {
+        JoinSpill files = new JoinSpill(definition.rightTypes(), definition.getRightKeys(), context);
+        spill = files;
+        Batch batch = rows.build();
+        memory.close();
+        for (int start = 0; start < batch.rowCount(); start += Batch.TARGET_ROW_COUNT) {
+            int[] indexes = IntStream.range(start, Math.min(batch.rowCount(), start + Batch.TARGET_ROW_COUNT))
+                    .toArray();
+            files.append(batch, indexes, indexes.length);
+        }
+    }
+
+    private final class Probe implements Operator {
+        private final Operator downstream;
+        private final PairEmitter emitter;
+        private JoinTable.@Nullable PairFinder finder;
+        private @Nullable SpilledJoin spilledJoin;
+
+        Probe(Operator downstream) {
+            this.downstream = downstream;
+            emitter = new PairEmitter(definition, context, downstream);
+        }
+
+        @Override
+        public void consume(RowBatch batch) {
+            if (spill != null) {
+                getSpilledJoin(spill).addLeftRows(batch);
+                return;
+            }
+            JoinTable sealed = getSealedTable();
+            if (finder == null) {
+                finder = sealed.createFinder();
+                emitter.startTable(tableRowCount);
+            }
+            emitter.joinBatch(batch, sealed, finder);
+        }
+
+        @Override
+        public void finishUnit() {
+            if (spill != null) {
+                getSpilledJoin(spill).finishUnit(downstream);
+            } else {
+                if (finder == null) {
+                    emitter.startTable(tableRowCount);
+                }
+                emitter.finishTable(getSealedTable(), tableRowCount);
+                downstream.finishUnit();
+            }
+            close();
+        }
+
+        @Override
+        public void flush() {
+            downstream.flush();
+        }
+
+        @Override
+        public boolean isSatisfied() {
+            return downstream.isSatisfied();
+        }
+
+        @Override
+        public void close() {
+            finder = null;
+            if (spilledJoin != null) {
+                spilledJoin.close();
+                spilledJoin = null;
+            }
+        }
+
+        private JoinTable getSealedTable() {
+            return Objects.requireNonNull(table, "the join's build is not sealed");
+        }
+
+        private SpilledJoin getSpilledJoin(JoinSpill rightSpill) {
+            if (spilledJoin == null) {
+                spilledJoin = new SpilledJoin(definition, context, rightSpill.getFiles());
+            }
+            return spilledJoin;
+        }
+    }
+}

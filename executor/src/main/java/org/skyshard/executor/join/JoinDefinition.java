@@ -1,0 +1,70 @@
+package org.skyshard.executor.join;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.executor.neighbor.NeighborTable;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.NeighborJoin;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+
+/** What the operators need from a Join or NeighborJoin plan node. The keys are empty for a neighbor join. */
+public record JoinDefinition(
+        PlanNode node,
+        JoinType type,
+        @Nullable Expression condition,
+        List<DataType> leftTypes,
+        List<DataType> rightTypes) {
+    /** An upper estimate of a hash table's or position grid's memory for one row, apart from its keys. */
+    private static final int INDEX_BYTES_PER_ROW = 64;
+
+    public static JoinDefinition create(PlanNode node) {
+        List<DataType> leftTypes = PlanTypes.getOutputTypes(node.getInputs(0));
+        List<DataType> rightTypes = PlanTypes.getOutputTypes(node.getInputs(1));
+        if (node.hasNeighborJoin()) {
+            NeighborJoin join = node.getNeighborJoin();
+            return new JoinDefinition(
+                    node, join.getType(), join.hasCondition() ? join.getCondition() : null, leftTypes, rightTypes);
+        }
+        Join join = node.getJoin();
+        return new JoinDefinition(
+                node, join.getType(), join.hasCondition() ? join.getCondition() : null, leftTypes, rightTypes);
+    }
+
+    List<Integer> getLeftKeys() {
+        return node.getJoin().getLeftKeysList();
+    }
+
+    List<Integer> getRightKeys() {
+        return node.getJoin().getRightKeysList();
+    }
+
+    boolean isExistenceJoin() {
+        return type == JoinType.SEMI || type == JoinType.ANTI;
+    }
+
+    boolean keepsUnmatchedLeftRows() {
+        return type == JoinType.LEFT || type == JoinType.FULL;
+    }
+
+    boolean keepsUnmatchedRightRows() {
+        return type == JoinType.RIGHT || type == JoinType.FULL;
+    }
+
+    /** Returns the memory of the rows together with the table that {@link #createTable} would build on them. */
+    long estimateTableBytes(BatchBuilder rows) {
+        return rows.getRetainedBytes()
+                + (INDEX_BYTES_PER_ROW + 16L * getRightKeys().size()) * rows.getRowCount();
+    }
+
+    JoinTable createTable(Batch rows) {
+        return node.hasNeighborJoin()
+                ? NeighborTable.create(node.getNeighborJoin(), rows)
+                : new HashJoinTable(this, rows);
+    }
+}

@@ -1,0 +1,41 @@
+package org.skyshard.executor.join;
+
+import java.util.Arrays;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.operator.Selection;
+
+/** Pairs of row indexes, in arrays that grow up to one batch. */
+final class PairBuffer {
+    static final int MAXIMUM_COUNT = Batch.TARGET_ROW_COUNT;
+
+    int[] leftRows = {};
+    int[] rightRows = {};
+    int count;
+
+    /** Makes room for up to {@code requestedCount} more pairs, and returns how many fit. */
+    int reserve(int requestedCount) {
+        int grantedCount = Math.min(requestedCount, MAXIMUM_COUNT - count);
+        if (count + grantedCount > leftRows.length) {
+            int capacity = Math.min(MAXIMUM_COUNT, 2 * (count + grantedCount));
+            leftRows = Arrays.copyOf(leftRows, capacity);
+            rightRows = Arrays.copyOf(rightRows, capacity);
+        }
+        return grantedCount;
+    }
+
+    boolean isFull() {
+        return count == MAXIMUM_COUNT;
+    }
+
+    /** Keeps only the selected pairs. */
+    void retain(Selection selection) {
+        if (selection.getCount() < count) {
+            count = selection.getCount();
+            int[] indexes = selection.getRows();
+            for (int index = 0; index < count; index++) {
+                leftRows[index] = leftRows[indexes[index]];
+                rightRows[index] = rightRows[indexes[index]];
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package org.skyshard.executor.neighbor;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.join.JoinDefinition;
+import org.skyshard.executor.join.JoinTable;
+import org.skyshard.executor.join.PairEmitter;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.plan.NeighborJoin;
+import org.skyshard.plan.PlanNode;
+
+/** A neighbor join whose right input is the current chunk with its overlap. It consumes the left input. */
+public final class ChunkNeighborJoin implements Operator {
+    private final PlanNode node;
+    private final Supplier<ChunkData> currentChunk;
+    private final Operator downstream;
+    private final PairEmitter emitter;
+    private @Nullable JoinTable table;
+    private JoinTable.@Nullable PairFinder finder;
+
+    private ChunkNeighborJoin(
+            PlanNode node, ExecutionContext context, Supplier<ChunkData> currentChunk, Operator downstream) {
+        this.node = node;
+        this.currentChunk = currentChunk;
+        this.downstream = downstream;
+        emitter = new PairEmitter(JoinDefinition.create(node), context, downstream);
+    }
+
+    /** The node's right input is a chain of Filter and Project nodes over a CHUNK_WITH_OVERLAP scan. */
+    public static Operator create(
+            PlanNode node, ExecutionContext context, Supplier<ChunkData> currentChunk, Operator downstream) {
+        return new ChunkNeighborJoin(node, context, currentChunk, downstream);
+    }
+
+    @Override
+    public void consume(RowBatch batch) {
+        if (table == null || finder == null) {
+            NeighborJoin join = node.getNeighborJoin();
+            PlanNode right = node.getInputs(1);
+            ChunkRelation relation = new ChunkRelation(currentChunk.get(), right);
+            table = new NeighborTable(
+                    join,
+                    index -> relation.getColumn(right, index),
+                    relation.getIndex(right, join.getRightRa(), join.getRightDec()),
+                    relation.getSelectedRows(right));
+            finder = table.createFinder();
+        }
+        emitter.joinBatch(batch, table, finder);
+    }
+
+    @Override
+    public void finishUnit() {
+        close();
+        downstream.finishUnit();
+    }
+
+    @Override
+    public void flush() {
+        downstream.flush();
+    }
+
+    @Override
+    public boolean isSatisfied() {
+        return downstream.isSatisfied();
+    }
+
+    @Override
+    public void close() {
+        table = null;
+        finder = null;
+    }
+}
