@@ -21,9 +21,7 @@ public record FileReference(FileInfo file, List<String> holderIds) {
     }
 
     public static FileReference fromMessage(FileReferenceMessage message) {
-        return new FileReference(
-                new FileInfo(message.getName(), message.getSizeBytes(), message.getChecksum()),
-                message.getHolderIdsList());
+        return new FileReference(FileInfo.fromMessage(message), message.getHolderIdsList());
     }
 
     public byte[] toBytes() {
@@ -31,11 +29,6 @@ public record FileReference(FileInfo file, List<String> holderIds) {
     }
 
     public FileReferenceMessage toMessage() {
-        return FileReferenceMessage.newBuilder()
-                .setName(file.name())
-                .setSizeBytes(file.sizeBytes())
-                .setChecksum(file.checksum())
-                .addAllHolderIds(holderIds)
-                .build();
+        return file.toMessage().toBuilder().addAllHolderIds(holderIds).build();
     }
 }

@@ -1,7 +1,11 @@
 package org.skyshard.cluster.membership;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
 import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.proto.NodeMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 /**
  * One process of a coordinator or worker.
@@ -19,6 +23,41 @@ public record NodeInfo(
         int coreCount,
         long memoryBytes,
         String url) {
+    public static NodeInfo fromMessage(NodeMessage message) {
+        return new NodeInfo(
+                message.getId(),
+                NodeRole.valueOf(message.getRole()),
+                message.getIncarnation(),
+                message.getHost(),
+                message.getRpcPort(),
+                message.getFailureDomain(),
+                message.getCoreCount(),
+                message.getMemoryBytes(),
+                message.getUrl());
+    }
+
+    static NodeInfo parseBytes(byte[] bytes) {
+        try {
+            return fromMessage(NodeMessage.parseFrom(bytes));
+        } catch (InvalidProtocolBufferException failure) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "malformed node registration", failure);
+        }
+    }
+
+    public NodeMessage toMessage() {
+        return NodeMessage.newBuilder()
+                .setId(id)
+                .setRole(role.name())
+                .setIncarnation(incarnation)
+                .setHost(host)
+                .setRpcPort(rpcPort)
+                .setFailureDomain(failureDomain)
+                .setCoreCount(coreCount)
+                .setMemoryBytes(memoryBytes)
+                .setUrl(url)
+                .build();
+    }
+
     /** Returns the gRPC address as {@code host:port}. */
     public String getAddress() {
         return HostAndPort.fromParts(host, rpcPort).toString();

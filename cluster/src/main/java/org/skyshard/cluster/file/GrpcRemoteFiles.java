@@ -1,0 +1,125 @@
+package org.skyshard.cluster.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.grpc.stub.BlockingClientCall;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.CopyFileRequest;
+import org.skyshard.cluster.proto.DeleteFilesRequest;
+import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.FileServiceGrpc;
+import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.proto.VerifyFileRequest;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.rpc.RpcChannels;
+
+/** {@link RemoteFiles} over the file service. A call also ends when its node leaves the membership. */
+public final class GrpcRemoteFiles implements RemoteFiles {
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The slowest transfer or disk that counts as making progress. */
+    private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+
+    private final RpcChannels channels;
+    private final Membership membership;
+
+    public GrpcRemoteFiles(RpcChannels channels, Membership membership) {
+        this.channels = channels;
+        this.membership = membership;
+    }
+
+    @Override
+    public InputStream openRange(NodeInfo node, String name, long offset, long length) {
+        ReadFileRequest request = ReadFileRequest.newBuilder()
+                .setName(name)
+                .setOffset(offset)
+                .setLength(length)
+                .build();
+        return new RemoteFileStream(createStub(node).readFile(request), node, membership, STALL_TIMEOUT);
+    }
+
+    /** Streams a file from {@code offset} on, after the holder has verified all of it. */
+    RemoteFileStream openVerified(NodeInfo node, FileInfo file, long offset) {
+        ReadFileRequest request = ReadFileRequest.newBuilder()
+                .setName(file.name())
+                .setOffset(offset)
+                .setLength(-1)
+                .setExpected(file.toMessage())
+                .build();
+        return new RemoteFileStream(
+                createStub(node).readFile(request), node, membership, computeTimeout(file.sizeBytes()));
+    }
+
+    @Override
+    public FileInfo putFile(NodeInfo node, String name, byte[] data) {
+        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileRegistered(membership, node, () -> {
+            BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
+                    .withDeadlineAfter(computeTimeout(data.length))
+                    .putFile();
+            try {
+                call.write(FileBlock.newBuilder().setName(name).build());
+                for (FileBlock block : FileBlocks.splitBytes(data)) {
+                    call.write(block);
+                }
+                call.halfClose();
+                return requireNonNull(call.read());
+            } finally {
+                call.cancel("the call has ended", null);
+            }
+        }));
+        FileInfo.describeBytes(name, data).checkContent(stored);
+        return stored;
+    }
+
+    @Override
+    public void copyFile(NodeInfo target, FileInfo file, List<NodeInfo> sources) {
+        CopyFileRequest request = CopyFileRequest.newBuilder()
+                .setFile(file.toMessage())
+                .addAllSources(Lists.transform(sources, NodeInfo::toMessage))
+                .build();
+        Duration timeout = computeTimeout(file.sizeBytes()).multipliedBy(sources.size() + 1L);
+        NodeCalls.callWhileRegistered(
+                membership,
+                target,
+                () -> createStub(target).withDeadlineAfter(timeout).copyFile(request));
+    }
+
+    @Override
+    public boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum) {
+        VerifyFileRequest request = VerifyFileRequest.newBuilder()
+                .setFile(file.toMessage())
+                .setVerifyChecksum(verifyChecksum)
+                .build();
+        Duration timeout = computeTimeout(verifyChecksum ? file.sizeBytes() : 0);
+        return NodeCalls.callWhileRegistered(
+                        membership,
+                        node,
+                        () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request))
+                .getIntact();
+    }
+
+    @Override
+    public void deleteByPrefix(NodeInfo node, String prefix) {
+        DeleteFilesRequest request =
+                DeleteFilesRequest.newBuilder().setPrefix(prefix).build();
+        NodeCalls.callWhileRegistered(
+                membership,
+                node,
+                () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).deleteFiles(request));
+    }
+
+    private static Duration computeTimeout(long sizeBytes) {
+        return STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND);
+    }
+
+    private FileServiceGrpc.FileServiceBlockingV2Stub createStub(NodeInfo node) {
+        return FileServiceGrpc.newBlockingV2Stub(channels.getChannel(node, Lane.BULK));
+    }
+}

@@ -1,0 +1,227 @@
+package org.skyshard.cluster.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.membership.NodeRegistration;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@link ReplicatedFiles} on the workers' file stores. Holders are chosen at random. */
+public final class WorkerReplicatedFiles implements ReplicatedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerReplicatedFiles.class);
+
+    /** Longer than a dead worker stays registered, so that a write outlasts its failure. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final GrpcRemoteFiles remoteFiles;
+    private final Membership membership;
+    private final MetadataStore metadata;
+    private final Predicate<String> isDraining;
+
+    public WorkerReplicatedFiles(
+            GrpcRemoteFiles remoteFiles, Membership membership, MetadataStore metadata, Predicate<String> isDraining) {
+        this.remoteFiles = remoteFiles;
+        this.membership = membership;
+        this.metadata = metadata;
+        this.isDraining = isDraining;
+    }
+
+    @Override
+    public FileReference writeFile(String name, byte[] data, int replicaCount) {
+        return addReplicas(
+                FileInfo.describeBytes(name, data),
+                List.of(),
+                replicaCount,
+                target -> remoteFiles.putFile(target, name, data));
+    }
+
+    @Override
+    public FileReference replicateFile(FileInfo file, String holderId, int replicaCount) {
+        return repairFile(new FileReference(file, List.of(holderId)), replicaCount);
+    }
+
+    @Override
+    public byte[] readFile(FileReference reference) {
+        try (FailoverFileStream input = openStream(reference)) {
+            byte[] data = new byte[Math.toIntExact(reference.file().sizeBytes())];
+            input.readNBytes(data, 0, data.length);
+            return data;
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        }
+    }
+
+    @Override
+    public InputStream openFile(FileReference reference) {
+        return openStream(reference);
+    }
+
+    @Override
+    public FileReference repairFile(FileReference reference, int replicaCount) {
+        FileInfo file = reference.file();
+        List<NodeInfo> liveHolders = findLiveNodes(reference.holderIds());
+        List<NodeInfo> intactHolders = selectSuccessful(
+                liveHolders,
+                holder -> {
+                    if (!remoteFiles.verifyFile(holder, file, true)) {
+                        throw new SkyshardException(
+                                ErrorCode.CORRUPT_DATA, "file " + file.name() + " is missing or damaged");
+                    }
+                },
+                new ConcurrentHashMap<>());
+        if (intactHolders.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "none of the workers " + reference.holderIds() + " is live and has an intact replica of "
+                            + file.name());
+        }
+        List<NodeInfo> retained = intactHolders.stream()
+                .filter(holder -> !isDraining.test(holder.id()))
+                .toList();
+        FileReference repaired =
+                addReplicas(file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders));
+        if (repaired.holderIds().size() >= replicaCount) {
+            return repaired;
+        }
+        // Too few failure domains are live; the absent holders may return, so they are not forgotten.
+        return Set.copyOf(reference.holderIds()).containsAll(repaired.holderIds())
+                ? reference
+                : new FileReference(
+                        file,
+                        Stream.concat(repaired.holderIds().stream(), reference.holderIds().stream())
+                                .distinct()
+                                .toList());
+    }
+
+    @Override
+    public boolean deleteByPrefix(String prefix, Collection<String> workerIds) {
+        Set<String> distinctIds = new LinkedHashSet<>(workerIds);
+        return selectSuccessful(
+                                findLiveNodes(distinctIds),
+                                worker -> remoteFiles.deleteByPrefix(worker, prefix),
+                                new ConcurrentHashMap<>())
+                        .size()
+                == distinctIds.size();
+    }
+
+    @Override
+    public boolean deleteByPrefix(String prefix) {
+        return deleteByPrefix(prefix, Lists.transform(membership.getWorkers(), NodeInfo::id));
+    }
+
+    private FailoverFileStream openStream(FileReference reference) {
+        List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
+        Collections.shuffle(holders);
+        return new FailoverFileStream(reference.file(), holders, remoteFiles);
+    }
+
+    private List<NodeInfo> findLiveNodes(Collection<String> nodeIds) {
+        return nodeIds.stream()
+                .map(membership::findNode)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private FileReference addReplicas(
+            FileInfo file, List<NodeInfo> initialHolders, int replicaCount, Consumer<NodeInfo> transfer) {
+        Map<String, NodeInfo> holdersByDomain = new LinkedHashMap<>();
+        initialHolders.forEach(holder -> holdersByDomain.putIfAbsent(holder.failureDomain(), holder));
+        Map<String, SkyshardException> failures = new ConcurrentHashMap<>();
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (holdersByDomain.size() < replicaCount) {
+            List<NodeInfo> candidates = membership.getWorkers().stream()
+                    .filter(worker ->
+                            !holdersByDomain.containsKey(worker.failureDomain()) && !isDraining.test(worker.id()))
+                    .toList();
+            List<NodeInfo> targets =
+                    chooseTargets(candidates, failures.keySet(), replicaCount - holdersByDomain.size());
+            if (!targets.isEmpty()) {
+                selectSuccessful(targets, transfer, failures)
+                        .forEach(holder -> holdersByDomain.put(holder.failureDomain(), holder));
+                continue;
+            }
+            boolean durable = holdersByDomain.size() >= 2
+                    || (holdersByDomain.size() == 1 && NodeRegistration.countKnownFailureDomains(metadata) < 2);
+            // A full disk, unlike a dead worker, stays registered, so waiting for it would fail every write.
+            if (durable
+                    && candidates.stream()
+                            .allMatch(worker ->
+                                    requireNonNull(failures.get(worker.id())).getCode()
+                                            == ErrorCode.RESOURCE_EXHAUSTED)) {
+                break;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "file " + file.name() + " is stored in only " + holdersByDomain.size() + " of " + replicaCount
+                                + " failure domains"
+                                + failures.entrySet().stream()
+                                        .limit(replicaCount)
+                                        .map(entry -> "; " + entry.getKey() + ": "
+                                                + entry.getValue().getMessage())
+                                        .collect(Collectors.joining()));
+            }
+            Concurrency.sleepFor(Duration.ofMillis(250));
+            failures.clear();
+        }
+        return new FileReference(
+                file, holdersByDomain.values().stream().map(NodeInfo::id).toList());
+    }
+
+    private static List<NodeInfo> chooseTargets(List<NodeInfo> candidates, Set<String> failedIds, int targetCount) {
+        List<NodeInfo> shuffled = new ArrayList<>(candidates);
+        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        Set<String> chosenDomains = new HashSet<>();
+        return shuffled.stream()
+                .filter(worker -> !failedIds.contains(worker.id()) && chosenDomains.add(worker.failureDomain()))
+                .limit(targetCount)
+                .toList();
+    }
+
+    /** Runs {@code action} for all nodes at once, and records the retryable failures by node ID. */
+    private static List<NodeInfo> selectSuccessful(
+            List<NodeInfo> nodes, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
+        return Concurrency.mapInParallel(nodes, node -> {
+                    try {
+                        action.accept(node);
+                        return Optional.of(node);
+                    } catch (SkyshardException failure) {
+                        if (!failure.getCode().isRetryable()) {
+                            throw failure;
+                        }
+                        LOG.debug("file operation on {} failed: {}", node.id(), failure.getMessage());
+                        failures.put(node.id(), failure);
+                        return Optional.<NodeInfo>empty();
+                    }
+                })
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+}

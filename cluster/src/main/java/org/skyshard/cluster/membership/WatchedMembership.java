@@ -1,0 +1,100 @@
+package org.skyshard.cluster.membership;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinators' {@link Membership}: a complete view that a watch keeps current, at one read per change. */
+public final class WatchedMembership implements Membership, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WatchedMembership.class);
+
+    private record View(Map<String, NodeInfo> nodes, List<NodeInfo> workers, List<NodeInfo> coordinators) {}
+
+    private final ZooKeeperStore store;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final BackgroundTask notifier =
+            new BackgroundTask("membership-listeners", Duration.ofDays(1), () -> listeners.forEach(Runnable::run));
+    private final Subscription watch;
+    private volatile View view = new View(Map.of(), List.of(), List.of());
+
+    /** Returns once the view is loaded. */
+    public WatchedMembership(ZooKeeperStore store) {
+        this.store = store;
+        store.addConnectionListener(notifier::requestRun);
+        watch = store.watchSubtree(NodeRegistration.NODES_PATH, this::reloadPath);
+        notifier.start();
+        reloadPath(NodeRegistration.NODES_PATH);
+    }
+
+    @Override
+    public List<NodeInfo> getWorkers() {
+        return view.workers();
+    }
+
+    @Override
+    public List<NodeInfo> getCoordinators() {
+        return view.coordinators();
+    }
+
+    @Override
+    public Optional<NodeInfo> findNode(String nodeId) {
+        return Optional.ofNullable(view.nodes().get(nodeId));
+    }
+
+    @Override
+    public boolean isConnected() {
+        return store.isConnected();
+    }
+
+    @Override
+    public Subscription addListener(Runnable listener) {
+        listeners.add(listener);
+        return () -> listeners.remove(listener);
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+        notifier.close();
+    }
+
+    private synchronized void reloadPath(String path) {
+        View previous = view;
+        Map<String, NodeInfo> nodes = new HashMap<>();
+        if (path.equals(NodeRegistration.NODES_PATH)) {
+            NodeRegistration.readAllNodes(store).forEach(node -> nodes.put(node.id(), node));
+        } else {
+            String nodeId = path.substring(path.lastIndexOf('/') + 1);
+            nodes.putAll(previous.nodes());
+            nodes.remove(nodeId);
+            NodeRegistration.readNode(store, nodeId)
+                    .ifPresentOrElse(
+                            node -> nodes.put(nodeId, node), () -> LOG.info("node {} is no longer registered", nodeId));
+        }
+        if (!nodes.equals(previous.nodes())) {
+            view = new View(
+                    nodes,
+                    selectRole(nodes, NodeRole.WORKER, previous.workers()),
+                    selectRole(nodes, NodeRole.COORDINATOR, previous.coordinators()));
+            notifier.requestRun();
+        }
+    }
+
+    private static List<NodeInfo> selectRole(Map<String, NodeInfo> nodes, NodeRole role, List<NodeInfo> previous) {
+        List<NodeInfo> selected = nodes.values().stream()
+                .filter(node -> node.role() == role)
+                .sorted(Comparator.comparing(NodeInfo::id))
+                .toList();
+        return selected.equals(previous) ? previous : selected;
+    }
+}

@@ -1,0 +1,161 @@
+package org.skyshard.cluster.metadata;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a ZooKeeper quorum peer in this process, without any restriction on voting. */
+final class EmbeddedZooKeeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+    private static final int TICK_MILLIS = 250;
+
+    private final CompletableFuture<Peer> startedPeer = new CompletableFuture<>();
+    private final DatadirCleanupManager cleanup;
+    private final Thread thread;
+    private final Peer peer;
+
+    /** Returns once the data is loaded and the election has begun. */
+    EmbeddedZooKeeper(MemberConfiguration member, Path dataDirectory) throws IOException {
+        Files.writeString(dataDirectory.resolve("myid"), Integer.toString(member.index() + 1));
+        QuorumPeerConfig configuration = new QuorumPeerConfig();
+        try {
+            configuration.parseProperties(createProperties(member, dataDirectory));
+        } catch (QuorumPeerConfig.ConfigException failure) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "invalid metadata configuration: " + failure.getMessage(), failure);
+        }
+        thread = Thread.ofPlatform().daemon().name("zookeeper").start(() -> runPeer(configuration));
+        try {
+            peer = startedPeer.join();
+        } catch (CompletionException failure) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "cannot start ZooKeeper: " + failure.getCause(), failure);
+        }
+        cleanup = new DatadirCleanupManager(dataDirectory.toFile(), dataDirectory.toFile(), 3, 1);
+        cleanup.start();
+    }
+
+    boolean isRunning() {
+        return thread.isAlive();
+    }
+
+    MemberState getState() {
+        MemberPhase phase = MemberPhase.MEMBER_PHASE_ELECTING;
+        if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+            phase = switch (peer.getPeerState()) {
+                case LEADING -> MemberPhase.MEMBER_PHASE_LEADING;
+                case FOLLOWING -> MemberPhase.MEMBER_PHASE_FOLLOWING;
+                case LOOKING, OBSERVING -> MemberPhase.MEMBER_PHASE_ELECTING;
+            };
+        }
+        try {
+            return MemberState.newBuilder()
+                    .setPhase(phase)
+                    .setEpoch(peer.getCurrentEpoch())
+                    .setLastZxid(peer.getLastProcessedZxid())
+                    .build();
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        cleanup.shutdown();
+        peer.shutdown();
+        Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(10));
+    }
+
+    private void runPeer(QuorumPeerConfig configuration) {
+        try {
+            new QuorumPeerMain() {
+                @Override
+                protected QuorumPeer getQuorumPeer() throws SaslException {
+                    return new Peer();
+                }
+            }.runFromConfig(configuration);
+        } catch (Throwable failure) {
+            if (!startedPeer.completeExceptionally(failure)) {
+                LOG.error("ZooKeeper stopped", failure);
+            }
+        }
+    }
+
+    private final class Peer extends QuorumPeer {
+        Peer() throws SaslException {}
+
+        @Override
+        public synchronized void start() {
+            super.start();
+            startedPeer.complete(this);
+        }
+
+        /** Unlike {@code getLastLoggedZxid}, never reloads the database, which a synchronization may be replacing. */
+        long getLastProcessedZxid() {
+            return getZkDb().getDataTreeLastProcessedZxid();
+        }
+    }
+
+    private static Properties createProperties(MemberConfiguration member, Path dataDirectory) {
+        Properties properties = new Properties();
+        properties.setProperty("dataDir", dataDirectory.toAbsolutePath().toString());
+        properties.setProperty("tickTime", Integer.toString(TICK_MILLIS));
+        properties.setProperty("initLimit", Integer.toString(60_000 / TICK_MILLIS));
+        properties.setProperty("syncLimit", Integer.toString(3_000 / TICK_MILLIS));
+        // Bounds the attempts to reach a leader that has just failed; the default is initLimit.
+        properties.setProperty("connectToLearnerMasterLimit", Integer.toString(2_000 / TICK_MILLIS));
+        properties.setProperty("minSessionTimeout", "1000");
+        properties.setProperty("maxSessionTimeout", "120000");
+        properties.setProperty("maxClientCnxns", "0");
+        properties.setProperty("clientPortListenBacklog", "2048");
+        properties.setProperty("standaloneEnabled", "false");
+        properties.setProperty(
+                "quorumListenOnAllIPs",
+                Boolean.toString(
+                        new InetSocketAddress(member.bindHost(), 0).getAddress().isAnyLocalAddress()));
+        // ZooKeeper turns the following keys into system properties.
+        properties.setProperty("admin.enableServer", "false");
+        properties.setProperty("jmx.log4j.disable", "true");
+        properties.setProperty("preAllocSize", "4096");
+        properties.setProperty("cnxTimeout", "2000");
+        properties.setProperty("fastleader.maxNotificationInterval", "1000");
+        properties.setProperty("electionPortBindRetry", "0");
+        properties.setProperty("nio.numSelectorThreads", "1");
+        properties.setProperty("nio.numWorkerThreads", "4");
+        properties.setProperty("commitProcessor.numWorkerThreads", "4");
+        for (MemberAddress address : member.members()) {
+            properties.setProperty("server." + (address.index() + 1), address.formatQuorumAddress());
+        }
+        NodeCredentials credentials = member.credentials();
+        String portKey = credentials == null ? "clientPort" : "secureClientPort";
+        properties.setProperty(portKey, Integer.toString(member.getOwnAddress().clientPort()));
+        properties.setProperty(portKey + "Address", member.bindHost());
+        properties.setProperty(
+                "serverCnxnFactory",
+                "org.apache.zookeeper.server." + (credentials == null ? "NIO" : "Netty") + "ServerCnxnFactory");
+        if (credentials != null) {
+            properties.setProperty("sslQuorum", "true");
+            properties.putAll(credentials.createZooKeeperProperties("ssl."));
+            properties.putAll(credentials.createZooKeeperProperties("ssl.quorum."));
+        }
+        return properties;
+    }
+}

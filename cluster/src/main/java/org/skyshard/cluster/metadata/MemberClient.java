@@ -1,0 +1,93 @@
+package org.skyshard.cluster.metadata;
+
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.file.FileBlocks;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberServiceGrpc;
+import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.rpc.GrpcChannels;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** Calls the control service of the metadata members. Thread-safe. */
+public final class MemberClient implements AutoCloseable {
+    private final List<MemberAddress> members;
+    private final GrpcChannels channels;
+
+    public MemberClient(List<MemberAddress> members, @Nullable NodeCredentials credentials) {
+        this.members = members;
+        channels = new GrpcChannels(credentials);
+    }
+
+    /** Returns the state of each member; the phase of one that does not answer is UNREACHABLE. */
+    public List<MemberState> fetchStates(Duration timeout) {
+        return Concurrency.mapInParallel(members, member -> {
+            try {
+                return createStub(member, timeout).getMemberState(EmptyMessage.getDefaultInstance());
+            } catch (StatusRuntimeException _) {
+                return MemberState.getDefaultInstance();
+            }
+        });
+    }
+
+    /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */
+    public void forceStart() {
+        List<MemberAddress> reachable = findMembers(phase -> phase != MemberPhase.MEMBER_PHASE_UNREACHABLE);
+        if (reachable.size() <= members.size() / 2) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "only " + reachable.size() + " of " + members.size()
+                            + " metadata members are reachable; start a majority, with empty directories if necessary");
+        }
+        for (MemberAddress member : reachable) {
+            RpcErrors.invokeCall(
+                    () -> createStub(member, Duration.ofSeconds(10)).forceStart(EmptyMessage.getDefaultInstance()));
+        }
+    }
+
+    /** Writes a consistent backup of the leader, which includes every write acknowledged before this call. */
+    public void writeBackup(OutputStream output) throws IOException {
+        MemberAddress leader = findMembers(phase -> phase == MemberPhase.MEMBER_PHASE_LEADING).stream()
+                .findFirst()
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "no metadata leader is reachable; see 'skyshard metadata status'"));
+        try {
+            Iterator<FileBlock> blocks =
+                    createStub(leader, Duration.ofMinutes(30)).createBackup(EmptyMessage.getDefaultInstance());
+            while (blocks.hasNext()) {
+                FileBlocks.verifyBlock(blocks.next()).writeTo(output);
+            }
+        } catch (StatusRuntimeException failure) {
+            throw RpcErrors.toSkyshardException(failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+
+    private List<MemberAddress> findMembers(Predicate<MemberPhase> filter) {
+        List<MemberState> states = fetchStates(Duration.ofSeconds(10));
+        return members.stream()
+                .filter(member -> filter.test(states.get(member.index()).getPhase()))
+                .toList();
+    }
+
+    private MemberServiceGrpc.MemberServiceBlockingStub createStub(MemberAddress member, Duration timeout) {
+        return MemberServiceGrpc.newBlockingStub(channels.getChannel(member.getNodeId(), member.getControlAddress()))
+                .withDeadlineAfter(timeout);
+    }
+}

@@ -1,0 +1,64 @@
+package org.skyshard.cluster.metadata;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberState;
+
+/**
+ * Decides when a restarted metadata member may vote. Its disk may be empty or old, so it may have forgotten writes
+ * that it acknowledged; if it voted together with a member that never had them, they would be lost.
+ *
+ * <ul>
+ *   <li>If a leader is established, the member copies the leader's state without voting.
+ *   <li>Otherwise all members must answer. Only a bare quorum that includes the newest log starts voting. Every vote in
+ *       it is needed, so the newest log wins; the other members then catch up.
+ * </ul>
+ */
+final class StartupPolicy {
+    enum Action {
+        WAIT,
+        CATCH_UP,
+        VOTE
+    }
+
+    static final Comparator<MemberState> LOG_ORDER =
+            Comparator.comparingLong(MemberState::getEpoch).thenComparingLong(MemberState::getLastZxid);
+
+    private StartupPolicy() {}
+
+    /** @param forced whether an operator has accepted the loss of writes that only unreachable members have */
+    static Action chooseAction(int ownIndex, List<MemberState> states, boolean forced) {
+        if (states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING)) {
+            return Action.CATCH_UP;
+        }
+        int quorumSize = states.size() / 2 + 1;
+        List<Integer> newestFirst = IntStream.range(0, states.size())
+                .boxed()
+                .filter(index -> states.get(index).getPhase() != MemberPhase.MEMBER_PHASE_UNREACHABLE)
+                .sorted(Comparator.comparing(states::get, LOG_ORDER.reversed()))
+                .toList();
+        if (newestFirst.size() < (forced ? quorumSize : states.size())) {
+            return Action.WAIT;
+        }
+        boolean unreadableDataOnly = states.get(newestFirst.getFirst()).getLastZxid() <= 0
+                && states.stream().anyMatch(MemberState::getDamaged);
+        if (unreadableDataOnly
+                || states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP)) {
+            return Action.WAIT;
+        }
+        Set<Integer> voters = newestFirst.stream()
+                .filter(index -> states.get(index).getPhase() != MemberPhase.MEMBER_PHASE_WAITING)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (int index : newestFirst) {
+            if (voters.size() < quorumSize) {
+                voters.add(index);
+            }
+        }
+        return voters.contains(ownIndex) ? Action.VOTE : Action.WAIT;
+    }
+}

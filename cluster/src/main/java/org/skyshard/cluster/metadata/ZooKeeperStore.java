@@ -1,0 +1,347 @@
+package org.skyshard.cluster.metadata;
+
+import com.google.common.collect.ImmutableList;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.state.ConnectionState;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.PathUtils;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link MetadataStore} over ZooKeeper. Curator replaces expired sessions; operations use the plain client, because
+ * Curator would resend a commit whose outcome is unknown.
+ */
+public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
+    public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(6);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final int OPERATION_OVERHEAD_BYTES = 64;
+    private static final byte[] NO_DATA = {};
+
+    @FunctionalInterface
+    private interface Request<T> {
+        T send(ZooKeeper client) throws KeeperException, InterruptedException;
+    }
+
+    private final String addresses;
+    private final CuratorFramework curator;
+    private final List<Runnable> connectionListeners = new CopyOnWriteArrayList<>();
+    private final List<SubtreeWatch> watches = new CopyOnWriteArrayList<>();
+    private volatile boolean closed;
+
+    /** Starts connecting in the background to the comma-separated {@code host:port} addresses. */
+    public ZooKeeperStore(String addresses, Duration sessionTimeout, @Nullable NodeCredentials credentials) {
+        this.addresses = addresses;
+        MemberAddress.parseAddresses(addresses);
+        ZKClientConfig configuration = new ZKClientConfig();
+        configuration.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        if (credentials != null) {
+            configuration.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+            configuration.setProperty(
+                    ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
+            credentials.createZooKeeperProperties("zookeeper.ssl.").forEach(configuration::setProperty);
+        }
+        curator = CuratorFrameworkFactory.builder()
+                .connectString(addresses)
+                .ensembleTracker(false)
+                .sessionTimeoutMs((int) sessionTimeout.toMillis())
+                .connectionTimeoutMs((int) sessionTimeout.toMillis())
+                .retryPolicy(new RetryNTimes(0, 0))
+                .zkClientConfig(configuration)
+                .build();
+        curator.getConnectionStateListenable().addListener((_, state) -> reportConnectionState(state));
+        curator.start();
+    }
+
+    public boolean isConnected() {
+        return !closed && curator.getZookeeperClient().isConnected();
+    }
+
+    /** Calls {@code listener}, which must not block, after each connection and disconnection. */
+    public Subscription addConnectionListener(Runnable listener) {
+        connectionListeners.add(listener);
+        return () -> connectionListeners.remove(listener);
+    }
+
+    @Override
+    public Optional<VersionedValue> getValue(String path) {
+        return sendIdempotent(client -> {
+            try {
+                Stat stat = new Stat();
+                byte[] data = client.getData(path, false, stat);
+                return Optional.of(new VersionedValue(data == null ? NO_DATA : data, stat.getVersion()));
+            } catch (KeeperException.NoNodeException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public List<String> listChildren(String path) {
+        return sendIdempotent(client -> {
+            try {
+                return ImmutableList.sortedCopyOf(client.getChildren(path, false));
+            } catch (KeeperException.NoNodeException _) {
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public void commit(List<MetadataOperation> operations) {
+        checkCommitSize(operations);
+        List<Op> transaction =
+                operations.stream().map(ZooKeeperStore::convertOperation).toList();
+        int lastMissingParentIndex = -1;
+        while (!transaction.isEmpty()) {
+            ZooKeeper client = awaitClient();
+            try {
+                client.multi(transaction);
+                return;
+            } catch (InterruptedException interruption) {
+                Thread.currentThread().interrupt();
+                throw new UnknownCommitOutcomeException("interrupted during a metadata commit", interruption);
+            } catch (KeeperException failure) {
+                int index = findFailedOperation(failure);
+                MetadataOperation operation = operations.get(index);
+                if (!(failure.code() == KeeperException.Code.NONODE
+                        && operation instanceof MetadataOperation.Create
+                        && index > lastMissingParentIndex)) {
+                    throw new CommitConflictException(
+                            index, "metadata commit conflict: " + failure.code() + " at " + operation.path());
+                }
+                lastMissingParentIndex = index;
+                createAncestors(operations.subList(index, operations.size()));
+            }
+        }
+    }
+
+    @Override
+    public void awaitWriteBarrier() {
+        sendIdempotent(client -> client.setData("/", NO_DATA, MetadataOperation.ANY_VERSION));
+    }
+
+    @Override
+    public Subscription watchSubtree(String path, Consumer<String> listener) {
+        SubtreeWatch watch = new SubtreeWatch(
+                path,
+                listener,
+                watcher -> sendIdempotent(client -> {
+                    client.addWatch(path, watcher, AddWatchMode.PERSISTENT_RECURSIVE);
+                    return path;
+                }));
+        watches.add(watch);
+        watch.start(isConnected());
+        return () -> {
+            if (watches.remove(watch)) {
+                watch.close();
+                if (isConnected()) {
+                    getClient().removeWatches(path, watch, Watcher.WatcherType.Any, true, (_, _, _) -> {}, null);
+                }
+            }
+        };
+    }
+
+    @Override
+    public Subscription createEphemeral(String path, byte[] data) {
+        return createEphemeral(path, data, _ -> false);
+    }
+
+    /**
+     * Ensures that this session owns an ephemeral entry. An entry of another session is replaced atomically if
+     * {@code isReplaceable} accepts its data.
+     */
+    public Subscription createEphemeral(String path, byte[] data, Predicate<byte[]> isReplaceable) {
+        long sessionId = sendIdempotent(client -> {
+            Op create = Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+            while (true) {
+                try {
+                    Stat stat = client.exists(path, false);
+                    if (stat == null) {
+                        client.multi(List.of(create));
+                    } else if (stat.getEphemeralOwner() != client.getSessionId()) {
+                        if (!isReplaceable.test(client.getData(path, false, null))) {
+                            throw new CommitConflictException(0, "another session owns " + path);
+                        }
+                        client.multi(List.of(Op.delete(path, MetadataOperation.ANY_VERSION), create));
+                    }
+                    return client.getSessionId();
+                } catch (KeeperException.NoNodeException | KeeperException.NodeExistsException _) {
+                    createAncestors(List.of(new MetadataOperation.Create(path, data)));
+                }
+            }
+        });
+        AtomicBoolean deleted = new AtomicBoolean();
+        return () -> {
+            if (!deleted.getAndSet(true)) {
+                deleteEphemeral(path, sessionId);
+            }
+        };
+    }
+
+    /** Ends the session, which deletes its ephemeral entries at once. */
+    @Override
+    public void close() {
+        closed = true;
+        watches.forEach(SubtreeWatch::close);
+        curator.close();
+    }
+
+    private void deleteEphemeral(String path, long sessionId) {
+        try {
+            sendIdempotent(client -> {
+                Stat stat = client.exists(path, false);
+                if (stat != null && stat.getEphemeralOwner() == sessionId && client.getSessionId() == sessionId) {
+                    client.delete(path, MetadataOperation.ANY_VERSION);
+                }
+                return path;
+            });
+        } catch (SkyshardException failure) {
+            LOG.debug("{} remains until the session expires: {}", path, failure.getMessage());
+        }
+    }
+
+    private void reportConnectionState(ConnectionState state) {
+        LOG.info("metadata connection is {}", state);
+        if (state.isConnected()) {
+            watches.forEach(SubtreeWatch::requestRegistration);
+        }
+        connectionListeners.forEach(Runnable::run);
+    }
+
+    private void createAncestors(List<MetadataOperation> operations) {
+        Set<String> ancestors = new LinkedHashSet<>();
+        // A parent that the transaction itself creates or checks is not created here.
+        Set<String> managedPaths =
+                operations.stream().map(MetadataOperation::path).collect(Collectors.toSet());
+        for (MetadataOperation operation : operations) {
+            String path = operation.path();
+            for (int end = path.indexOf('/', 1);
+                    operation instanceof MetadataOperation.Create
+                            && end > 0
+                            && !managedPaths.contains(path.substring(0, end));
+                    end = path.indexOf('/', end + 1)) {
+                ancestors.add(path.substring(0, end));
+            }
+        }
+        for (String ancestor : ancestors) {
+            sendIdempotent(client -> {
+                try {
+                    return client.create(ancestor, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                } catch (KeeperException.NodeExistsException _) {
+                    return ancestor;
+                }
+            });
+        }
+    }
+
+    private <T> T sendIdempotent(Request<T> request) {
+        long deadlineNanos = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return request.send(awaitClient());
+            } catch (InterruptedException interruption) {
+                throw Concurrency.restoreInterrupt(interruption);
+            } catch (KeeperException failure) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new SkyshardException(
+                            ErrorCode.UNAVAILABLE, "metadata request failed: " + failure.getMessage(), failure);
+                }
+                Concurrency.sleepFor(Duration.ofMillis(50));
+            }
+        }
+    }
+
+    private ZooKeeper awaitClient() {
+        if (!Concurrency.waitUntil(() -> closed || isConnected(), CONNECTION_TIMEOUT) || closed) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "no metadata quorum is reachable at " + addresses + "; see 'skyshard metadata status'");
+        }
+        return getClient();
+    }
+
+    private ZooKeeper getClient() {
+        try {
+            return curator.getZookeeperClient().getZooKeeper();
+        } catch (Exception failure) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "cannot connect to the metadata store: " + failure.getMessage(), failure);
+        }
+    }
+
+    /** Returns the index of the rejected operation; without a reply from the server the outcome is unknown. */
+    private static int findFailedOperation(KeeperException failure) {
+        List<OpResult> results = failure.getResults();
+        boolean rejected = switch (failure.code()) {
+            case NONODE, NODEEXISTS, BADVERSION, NOTEMPTY, NOCHILDRENFOREPHEMERALS -> true;
+            default -> false;
+        };
+        for (int index = 0; rejected && results != null && index < results.size(); index++) {
+            if (results.get(index) instanceof OpResult.ErrorResult error
+                    && error.getErr() == failure.code().intValue()) {
+                return index;
+            }
+        }
+        throw new UnknownCommitOutcomeException(
+                "the outcome of a metadata commit is unknown: " + failure.code(), failure);
+    }
+
+    private static void checkCommitSize(List<MetadataOperation> operations) {
+        long totalBytes = 0;
+        for (MetadataOperation operation : operations) {
+            PathUtils.validatePath(operation.path());
+            totalBytes += OPERATION_OVERHEAD_BYTES
+                    + operation.path().length()
+                    + switch (operation) {
+                        case MetadataOperation.Create create -> create.data().length;
+                        case MetadataOperation.Update update -> update.data().length;
+                        case MetadataOperation.Delete _, MetadataOperation.Check _ -> 0;
+                    };
+        }
+        if (totalBytes > MAX_COMMIT_BYTES) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "metadata commit of " + totalBytes + " bytes exceeds the limit of " + MAX_COMMIT_BYTES);
+        }
+    }
+
+    private static Op convertOperation(MetadataOperation operation) {
+        return switch (operation) {
+            case MetadataOperation.Create(String path, byte[] data) ->
+                Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            case MetadataOperation.Update(String path, byte[] data, int version) -> Op.setData(path, data, version);
+            case MetadataOperation.Delete(String path, int version) -> Op.delete(path, version);
+            case MetadataOperation.Check(String path, int version) -> Op.check(path, version);
+        };
+    }
+}

@@ -1,0 +1,16 @@
+package org.skyshard.cluster.release;
+
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.storage.ReleaseManifest;
+
+/** A release whose files are not deleted until this pin is closed. Thread-safe; closing is idempotent. */
+public interface PinnedRelease extends AutoCloseable {
+    /** Returns the manifest; every pin of one release on a coordinator returns the same instance. */
+    ReleaseManifest getManifest();
+
+    /** Returns the newest known placement. Repair changes it, so call this again before a retry. */
+    Placement getPlacement();
+
+    @Override
+    void close();
+}

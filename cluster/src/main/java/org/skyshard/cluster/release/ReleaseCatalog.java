@@ -1,0 +1,69 @@
+package org.skyshard.cluster.release;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.storage.ReleaseManifest;
+
+/** The releases of the cluster, as a coordinator sees them. Thread-safe. */
+public interface ReleaseCatalog {
+    /**
+     * Pins a published release from the cache, without a metadata round trip. Naming a cached release works without a
+     * quorum. The current release needs a valid lease; without one, this waits a few seconds and fails with UNAVAILABLE.
+     *
+     * @param name the release name, or null for the current release
+     * @throws SkyshardException NOT_FOUND if there is no such published release
+     */
+    PinnedRelease pinRelease(@Nullable String name);
+
+    /** Pins a release in any state: for a job that holds a durable pin, or to verify or export a staged release. */
+    PinnedRelease pinReleaseByHash(String manifestHash);
+
+    /**
+     * Returns the operations that pin a release for {@code holderId} until {@link #createUnpinOperations} are committed.
+     * Add them to the commit that creates the job; it conflicts if the release has been deleted.
+     */
+    List<MetadataOperation> createPinOperations(String manifestHash, String holderId);
+
+    /** Returns the operations that remove a durable pin, or an empty list if the pin does not exist. */
+    List<MetadataOperation> createUnpinOperations(String manifestHash, String holderId);
+
+    /** Returns the cached releases in all states, sorted by name, without a metadata round trip. */
+    List<ReleaseStatus> listReleases();
+
+    /** Returns the live workers that new releases are placed on, which excludes draining workers. */
+    List<NodeInfo> getPlacementWorkers();
+
+    /**
+     * Reserves a name in the state LOADING. Returns {@code proposed}, or the stored record if the name is LOADING
+     * already. To abort a load and delete its directory on all workers, call {@link #dropRelease}.
+     *
+     * @throws SkyshardException CONFLICT if the name belongs to a release in another state
+     */
+    LoadRecord beginLoad(String name, LoadRecord proposed);
+
+    /**
+     * Changes a LOADING release to STAGED. Every unit's files must be durable on its replicas, and replicated tables
+     * on at least one worker; this call verifies the sizes and copies whatever is missing. Idempotent.
+     *
+     * @throws SkyshardException CONFLICT if the name does not belong to the load that wrote this manifest
+     */
+    void stageRelease(ReleaseManifest manifest, Placement placement);
+
+    /** Makes a release current. On return, no coordinator defaults to the previous one. Idempotent. */
+    void publishRelease(String name);
+
+    /**
+     * Hides a release from new queries; its files are deleted once nothing pins it, even if this coordinator crashes.
+     * Dropping the current release leaves the cluster without one.
+     *
+     * @return whether the release was deleted within {@code timeout}, so that its name is free
+     */
+    boolean dropRelease(String name, Duration timeout);
+
+    /** Makes every replica checksum its files and repair the bad ones; returns one line for each problem found. */
+    List<String> verifyRelease(String name);
+}

@@ -1,0 +1,101 @@
+package org.skyshard.cluster.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.net.HostAndPort;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.stub.MetadataUtils;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.SkyshardException;
+
+/** {@link RpcChannels} over Netty, with mutual TLS when there are credentials. */
+public final class GrpcChannels implements RpcChannels, AutoCloseable {
+    private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private record Target(String nodeId, long incarnation, String host, int port, Lane lane) {}
+
+    private record Connection(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
+
+    private final ChannelCredentials channelCredentials;
+    private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("rpc-client").factory());
+    private final LoadingCache<Target, Connection> connections = Caffeine.newBuilder()
+            .expireAfterAccess(Duration.ofHours(24))
+            .<Target, Connection>evictionListener(
+                    (_, connection, _) -> requireNonNull(connection).channel().shutdown())
+            .build(this::createConnection);
+
+    public GrpcChannels(@Nullable NodeCredentials credentials) {
+        try {
+            channelCredentials =
+                    credentials == null ? InsecureChannelCredentials.create() : credentials.createChannelCredentials();
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        }
+    }
+
+    @Override
+    public Channel getChannel(NodeInfo node, Lane lane) {
+        return getChannel(new Target(node.id(), node.incarnation(), node.host(), node.rpcPort(), lane));
+    }
+
+    /** Returns a channel to the server at {@code address}, which must identify itself as {@code nodeId}. */
+    public Channel getChannel(String nodeId, HostAndPort address) {
+        return getChannel(new Target(nodeId, 0, address.getHost(), address.getPort(), Lane.BULK));
+    }
+
+    private Channel getChannel(Target target) {
+        Connection connection = connections.get(target);
+        // gRPC's backoff grows to two minutes, during which calls would fail after a partition has healed.
+        if (connection.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            long now = System.nanoTime();
+            if (now - connection.lastReconnectNanos().get() > RECONNECT_INTERVAL_NANOS) {
+                connection.lastReconnectNanos().set(now);
+                connection.channel().resetConnectBackoff();
+            }
+        }
+        return connection.channel();
+    }
+
+    private Connection createConnection(Target target) {
+        Metadata headers = new Metadata();
+        headers.put(RpcServer.TARGET_NODE_KEY, target.nodeId());
+        ManagedChannel channel = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials)
+                .overrideAuthority(NodeCredentials.NODE_DNS_NAME)
+                .proxyDetector(_ -> null)
+                .disableServiceConfigLookUp()
+                .disableRetry()
+                .executor(executor)
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 10_000)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
+                .idleTimeout(target.lane() == Lane.INTERACTIVE ? 600 : 60, TimeUnit.SECONDS)
+                .keepAliveTime(10, TimeUnit.SECONDS)
+                .keepAliveTimeout(20, TimeUnit.SECONDS)
+                .build();
+        return new Connection(channel, new AtomicLong(System.nanoTime()));
+    }
+
+    @Override
+    public void close() {
+        connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
+    }
+}
