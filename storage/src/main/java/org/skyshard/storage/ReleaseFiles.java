@@ -1,14 +1,88 @@
 package org.skyshard.storage;
 
-import java.util.List;
-import org.skyshard.common.schema.TableSchema;
+import static com.google.common.base.Preconditions.checkArgument;
 
-/** Names and writes the files of a release. */
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.ParquetWriter;
+import org.skyshard.storage.parquet.ParquetWriter.Layout;
+
+/**
+ * Writes the files of a release to {@code root/directory}. Equal rows give equal bytes. The writers neither fsync nor
+ * rename: the caller commits the files to its file store. Sources may reuse their arrays, and are not closed.
+ */
 public final class ReleaseFiles {
+    /** Small pages, because a one-row lookup reads one page of each column. */
+    static final Layout PARENT_LAYOUT = new Layout(1024, 48 << 20, true);
+
+    static final Layout CHILD_LAYOUT = new Layout(4096, 48 << 20, true);
+    static final int[] NO_OFFSETS = new int[0];
+
     private ReleaseFiles() {}
 
     public static StoredFile toStoredFile(String directory, FileEntry file) {
         return new StoredFile(directory + "/" + file.getName(), file.getSize(), file.getChecksum());
+    }
+
+    public static FileEntry writeReplicatedTable(Path root, String directory, TableSchema table, BatchSource rows) {
+        String name = table.name() + "/replicated.parquet";
+        return writeFile(root.resolve(directory), name, table.columns(), PARENT_LAYOUT, rows, NO_OFFSETS);
+    }
+
+    /**
+     * Writes one shard of a partitioned table's ID index. A shard of a few million entries keeps its page directory small.
+     *
+     * @param keys ascending, and all in this shard ({@link IdKeys#getShard})
+     * @param rows the parent row in the chunk, or {@link RowLocation#ORPHANS}
+     */
+    public static FileEntry writeIndexShard(
+            Path root, String directory, String table, int shard, long[] keys, int[] chunkIds, int[] rows, int count) {
+        for (int index = 1; index < count; index++) {
+            checkArgument(keys[index - 1] <= keys[index], "index keys are not ascending at entry %s", index);
+        }
+        Batch entries = new Batch(
+                count, List.of(new LongColumn(keys, null), new IntColumn(chunkIds, null), new IntColumn(rows, null)));
+        return writeFile(
+                root.resolve(directory),
+                table + "/index/" + shard + ".parquet",
+                IdIndex.COLUMNS,
+                PARENT_LAYOUT,
+                BatchSource.of(List.of(entries)),
+                NO_OFFSETS);
+    }
+
+    static FileEntry writeFile(
+            Path directory, String name, List<ColumnSchema> columns, Layout layout, BatchSource rows, int[] offsets) {
+        Path path = directory.resolve(name);
+        CRC32C checksum = new CRC32C();
+        try {
+            Files.createDirectories(path.getParent());
+            try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(path), checksum)) {
+                ParquetWriter writer = new ParquetWriter(output, columns, Map.of(), layout);
+                for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    writer.write(batch);
+                }
+                FileEntry.Builder entry = writer.finishIndexed(offsets);
+                return entry.setName(name)
+                        .setChecksum((int) checksum.getValue())
+                        .build();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + path + ": " + e.getMessage(), e);
+        }
     }
 
     static int findTable(List<TableSchema> tables, String name) {

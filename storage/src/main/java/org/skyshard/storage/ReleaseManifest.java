@@ -2,7 +2,6 @@ package org.skyshard.storage;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -125,16 +124,7 @@ public final class ReleaseManifest {
         if (unit >= getChunkCount()) {
             return List.of(toStoredFile(getIndexShard(unit)));
         }
-        List<StoredFile> files = new ArrayList<>();
-        for (ChunkTableEntry part : getChunk(unit).getTablesList()) {
-            if (part.hasRows()) {
-                files.add(toStoredFile(part.getRows()));
-            }
-            if (part.hasOverlap()) {
-                files.add(toStoredFile(part.getOverlap()));
-            }
-        }
-        return files;
+        return ChunkWriter.listFiles(getDirectory(), getChunk(unit));
     }
 
     public long getUnitBytes(int unit) {

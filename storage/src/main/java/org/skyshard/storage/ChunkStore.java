@@ -1,0 +1,108 @@
+package org.skyshard.storage;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.skyshard.common.chunk.TableData;
+
+/**
+ * Reads the release files under one worker's file store. Any read may throw {@link CorruptFileException}; once the file is
+ * replaced, new visits read the replacement. Thread-safe.
+ */
+public final class ChunkStore implements AutoCloseable {
+    private final StorageOptions options;
+    private final FileCache cache;
+    private final ScanThrottle throttle;
+    private final BufferPool pool = new BufferPool();
+    private final LongAdder scanBytes = new LongAdder();
+    private final LongAdder lookupBytes = new LongAdder();
+    private final Map<StoredFile, TableData> replicatedTables = new ConcurrentHashMap<>();
+
+    public ChunkStore(Path root, StorageOptions options) {
+        this.options = options;
+        cache = new FileCache(root, options.directoryCacheBytes());
+        throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
+    }
+
+    /** Starts a visit that reads whole column chunks. It does no I/O yet. */
+    public ChunkVisit openScan(ReleaseManifest manifest, int chunkId) {
+        return new ChunkVisit(manifest, chunkId, scanBytes, this::openScanSource);
+    }
+
+    /** Starts a visit that reads only the pages of the requested rows. It does no I/O yet. */
+    public ChunkVisit openLookup(ReleaseManifest manifest, int chunkId) {
+        return new ChunkVisit(
+                manifest,
+                chunkId,
+                lookupBytes,
+                (name, entry, counter) -> new LookupSource(name, entry, cache, counter));
+    }
+
+    /** Returns the same object for a release and table until {@link #evictFiles} removes it. */
+    public TableData openReplicatedTable(ReleaseManifest manifest, String table) {
+        FileEntry entry = manifest.getTableEntry(table).getReplicatedFile();
+        return replicatedTables.computeIfAbsent(
+                manifest.toStoredFile(entry),
+                _ -> new ReplicatedTable(
+                        entry.getRowCount(), () -> openPages(manifest, entry).createTable()));
+    }
+
+    /**
+     * Returns the locations of the IDs with these {@link IdKeys} keys, in no particular order. An unknown ID has none. This
+     * worker must hold each key's {@link ReleaseManifest#getIndexUnit}.
+     */
+    public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {
+        long[] sorted = keys.clone();
+        Arrays.sort(sorted);
+        List<RowLocation> locations = new ArrayList<>();
+        int next = 0;
+        while (next < sorted.length) {
+            int unit = manifest.getIndexUnit(table, sorted[next]);
+            IdIndex shard = new IdIndex(
+                    openPages(manifest, manifest.getIndexShard(unit)).createTable());
+            for (; next < sorted.length && manifest.getIndexUnit(table, sorted[next]) == unit; next++) {
+                if (next == 0 || sorted[next] != sorted[next - 1]) {
+                    shard.collectLocations(sorted[next], locations);
+                }
+            }
+        }
+        return locations;
+    }
+
+    /** Returns the bytes of the column chunks that scans have loaded, whether from disk or from the page cache. */
+    public long getScanBytesRead() {
+        return scanBytes.sum();
+    }
+
+    public long getLookupBytesRead() {
+        return lookupBytes.sum();
+    }
+
+    /** Closes the cached files whose names start with the prefix. Call it after deleting them, to free their space. */
+    public void evictFiles(String namePrefix) {
+        replicatedTables.keySet().removeIf(file -> file.name().startsWith(namePrefix));
+        cache.evictFiles(namePrefix);
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+
+    private FileSource openPages(ReleaseManifest manifest, FileEntry entry) {
+        return new LookupSource(manifest.toStoredFile(entry).name(), entry, cache, lookupBytes::add);
+    }
+
+    private FileSource openScanSource(String name, FileEntry entry, LongConsumer counter) {
+        return switch (options.scanMode()) {
+            case MAPPED -> new MappedSource(name, entry, cache, throttle, counter);
+            case BUFFERED, DIRECT ->
+                new BufferedSource(name, entry, cache, throttle, counter, pool, options.scanMode());
+        };
+    }
+}

@@ -1,0 +1,170 @@
+package org.skyshard.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyPosition;
+import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.PageDirectory;
+import org.skyshard.storage.parquet.ParquetTable;
+
+/**
+ * Finds the parent rows of one chunk that may satisfy a constraint. In its results, bit {@code parentRowCount} stands for
+ * the chunk's orphans.
+ */
+final class RowPruner {
+    /** With more regions than this on one page, the whole page is selected instead of testing its rows. */
+    private static final int MAX_TESTED_REGION_COUNT = 32;
+
+    private final ChunkVisit visit;
+    private final TableSchema parent;
+    private final int parentRowCount;
+
+    RowPruner(ChunkVisit visit, String sliceTable) {
+        this.visit = visit;
+        parent = visit.getSchema(sliceTable);
+        parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
+    }
+
+    BitSet findRows(RowConstraint constraint) {
+        BitSet rows = new BitSet();
+        switch (constraint) {
+            case RowConstraint.Rows list -> {
+                for (int row : list.rows()) {
+                    rows.set(row == RowLocation.ORPHANS ? parentRowCount : row);
+                }
+            }
+            case RowConstraint.Ids ids -> collectIdRows(ids.keys(), rows);
+            case RowConstraint.Range range -> collectRangeRows(range, rows);
+            case RowConstraint.Regions regions -> collectRegionRows(regions, rows);
+        }
+        return rows;
+    }
+
+    private void collectIdRows(long[] keys, BitSet rows) {
+        long[] sorted = keys.clone();
+        Arrays.sort(sorted);
+        ColumnReader reader = visit.getTable(parent.name()).openColumn(parent.idColumn());
+        for (int firstRow = 0; firstRow < parentRowCount; firstRow += Batch.TARGET_ROW_COUNT) {
+            int rowCount = Math.min(Batch.TARGET_ROW_COUNT, parentRowCount - firstRow);
+            ColumnVector ids = reader.read(firstRow, rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                if (Arrays.binarySearch(sorted, IdKeys.getKey(ids, row)) >= 0) {
+                    rows.set(firstRow + row);
+                }
+            }
+        }
+        // Two VARCHAR IDs may share a key, so finding every key among the parents does not exclude the orphans.
+        rows.set(parentRowCount, keys.length > 0);
+    }
+
+    private void collectRangeRows(RowConstraint.Range range, BitSet rows) {
+        if (!visit.getPart(range.table()).hasRows()) {
+            return;
+        }
+        PageDirectory pages = visit.getParquetTable(range.table()).getDirectory();
+        boolean child = visit.getSchema(range.table()).kind() == TableKind.CHILD;
+        for (int page = 0; page < pages.getPageCount(); page++) {
+            if (pages.getMinimum(range.column(), page) <= range.maximum()
+                    && pages.getMaximum(range.column(), page) >= range.minimum()) {
+                int first = pages.getFirstRow(page);
+                int last = pages.getFirstRow(page + 1) - 1;
+                rows.set(
+                        child ? findParent(pages.getChildOffsets(), first) : first,
+                        (child ? findParent(pages.getChildOffsets(), last) : last) + 1);
+            }
+        }
+    }
+
+    private void collectRegionRows(RowConstraint.Regions constraint, BitSet rows) {
+        TableSchema table = visit.getSchema(constraint.table());
+        ChunkTableEntry part = visit.getPart(constraint.table());
+        if (!part.hasRows() || !Coordinates.hasPosition(table)) {
+            rows.set(0, part.hasRows() ? parentRowCount + 1 : 0);
+            return;
+        }
+        SkyPosition center =
+                Healpix.getCenter(visit.getEntry().getOrder(), visit.getEntry().getCell());
+        double cellRadius = Healpix.getCellRadius(visit.getEntry().getOrder());
+        List<SkyRegion> regions = Coordinates.narrowRegions(constraint.regions(), table);
+        if (part.getOrphanCount() > 0
+                && part.getOrphanRadius() >= 0
+                && regions.stream()
+                        .anyMatch(each -> each.mayIntersect(center.ra(), center.dec(), part.getOrphanRadius()))) {
+            rows.set(parentRowCount);
+        }
+        List<SkyRegion> nearby = regions.stream()
+                .map(region -> region.pad(part.getDisplacement()))
+                .filter(region -> region.mayIntersect(center.ra(), center.dec(), cellRadius))
+                .toList();
+        if (nearby.stream()
+                .anyMatch(each ->
+                        each.relateCircle(center.ra(), center.dec(), cellRadius) == SkyRegion.Relation.CONTAINED)) {
+            rows.set(0, parentRowCount);
+        } else if (parentRowCount > 0) {
+            collectBoundedRows(nearby.stream().map(SkyRegion::getBounds).toList(), rows);
+        }
+    }
+
+    private void collectBoundedRows(List<CoordinateRange> bounds, BitSet rows) {
+        ParquetTable table = visit.getParquetTable(parent.name());
+        PageDirectory pages = table.getDirectory();
+        ColumnReader raReader = table.openColumn(parent.raColumn());
+        ColumnReader decReader = table.openColumn(parent.decColumn());
+        for (int page = 0; page < pages.getPageCount(); page++) {
+            List<CoordinateRange> candidates = selectBounds(bounds, pages, page);
+            int firstRow = pages.getFirstRow(page);
+            int rowCount = pages.getFirstRow(page + 1) - firstRow;
+            if (candidates.size() > MAX_TESTED_REGION_COUNT) {
+                rows.set(firstRow, firstRow + rowCount);
+            } else if (!candidates.isEmpty()) {
+                double[] ra = Coordinates.toDoubles(raReader.read(firstRow, rowCount), rowCount);
+                double[] dec = Coordinates.toDoubles(decReader.read(firstRow, rowCount), rowCount);
+                for (CoordinateRange range : candidates) {
+                    for (int row = 0; row < rowCount; row++) {
+                        if (range.mayContain(ra[row], dec[row])) {
+                            rows.set(firstRow + row);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private List<CoordinateRange> selectBounds(List<CoordinateRange> bounds, PageDirectory pages, int page) {
+        double minimumRa = pages.getMinimum(parent.raColumn(), page);
+        double maximumRa = pages.getMaximum(parent.raColumn(), page);
+        double minimumDec = pages.getMinimum(parent.decColumn(), page);
+        double maximumDec = pages.getMaximum(parent.decColumn(), page);
+        List<CoordinateRange> selected = new ArrayList<>();
+        for (CoordinateRange range : bounds) {
+            if (range.mayOverlap(minimumRa, maximumRa, minimumDec, maximumDec)) {
+                selected.add(range);
+            }
+        }
+        return selected;
+    }
+
+    /** Returns the last index whose offset is at most {@code childRow}. */
+    private static int findParent(int[] offsets, int childRow) {
+        int low = 0;
+        int high = offsets.length - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (offsets[middle] <= childRow) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,43 @@
+package org.skyshard.storage.parquet;
+
+import java.util.Arrays;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.ColumnVector;
+
+/** Decodes bit-packed BOOLEAN values, 32 rows at a time. */
+final class BooleanDecoder extends ColumnDecoder {
+    private long[] values = new long[0];
+
+    BooleanDecoder(PageCursor page) {
+        super(page);
+    }
+
+    @Override
+    void allocate(int rowCapacity) {
+        values = Bitmaps.allocate(rowCapacity + 1);
+    }
+
+    @Override
+    void decodeSpan(int targetRow, int rowCount) {
+        if (targetRow == 0) {
+            Arrays.fill(values, 0);
+        }
+        boolean hasNulls = page.getValueCount() < rowCount;
+        int value = page.getFirstValue();
+        for (int row = 0; row < rowCount; row += Integer.SIZE) {
+            long valid = (hasNulls ? page.getValidity()[row >>> 6] >>> row : -1)
+                    & getRowMask(Math.min(Integer.SIZE, rowCount - row));
+            long bits =
+                    LittleEndian.getLong(page.getPlainBytes(), page.getPlainOffset() + (value >>> 3)) >>> (value & 7);
+            orBits(values, targetRow + row, Long.expand(bits, valid));
+            value += Long.bitCount(valid);
+        }
+        recordNulls(targetRow, rowCount);
+    }
+
+    @Override
+    ColumnVector createVector(int rowCount) {
+        return new BooleanColumn(values, getNulls());
+    }
+}

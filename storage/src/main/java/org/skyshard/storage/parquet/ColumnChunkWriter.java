@@ -1,0 +1,219 @@
+package org.skyshard.storage.parquet;
+
+import com.google.common.io.CountingOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.BoundaryOrder;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.ColumnValues.WordRange;
+
+/** Chooses the encoding of each column chunk and writes its pages, uncompressed. Reusable, by one thread. */
+final class ColumnChunkWriter {
+    /** Longer strings are left out of statistics, which would otherwise inflate the footer. */
+    private static final int MAX_STATISTIC_LENGTH = 256;
+
+    /** A column chunk that has been written. */
+    record WrittenChunk(
+            ColumnChunk metadata,
+            @Nullable ColumnIndex columnIndex,
+            OffsetIndex offsetIndex,
+            PageEntry dictionary,
+            List<PageEntry> pages) {}
+
+    private final CountingOutputStream output;
+    private final int pageRowCount;
+    private final ByteSink body = new ByteSink();
+    private final ByteSink header = new ByteSink();
+    private final WordDictionary dictionary = new WordDictionary();
+    private long[] words = new long[0];
+    private long[] validity = new long[0];
+
+    /** {@code pageRowCount} is a multiple of 64. */
+    ColumnChunkWriter(CountingOutputStream output, int pageRowCount) {
+        this.output = output;
+        this.pageRowCount = pageRowCount;
+    }
+
+    WrittenChunk writeChunk(ColumnSchema column, ColumnVector vector, int rowCount) throws IOException {
+        if (words.length < rowCount) {
+            words = new long[rowCount];
+            validity = Bitmaps.allocate(rowCount);
+        }
+        ColumnValues values = new ColumnValues(column.type(), vector);
+        values.extractWords(rowCount, words, validity);
+        int valueCount = countValues(0, rowCount);
+        long chunkOffset = output.getCount();
+        boolean coded = !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
+                && dictionary.tryBuild(words, valueCount);
+        PageEntry dictionaryPage = coded ? writeDictionaryPage(values) : PageEntry.ABSENT;
+        List<PageEntry> pages = new ArrayList<>();
+        List<PageLocation> locations = new ArrayList<>();
+        List<@Nullable WordRange> ranges = new ArrayList<>();
+        Set<Encoding> encodings = coded ? EnumSet.of(Encoding.RLE, Encoding.PLAIN) : EnumSet.of(Encoding.RLE);
+        for (int firstRow = 0, from = 0; firstRow < rowCount; firstRow += pageRowCount) {
+            int pageRows = Math.min(pageRowCount, rowCount - firstRow);
+            int to = from + countValues(firstRow, firstRow + pageRows);
+            WordRange range = from == to ? null : values.findRange(words, from, to);
+            body.reset();
+            encodeLevels(firstRow, pageRows, to - from);
+            Encoding encoding = encodeValues(values, coded, from, to);
+            long pageOffset = output.getCount();
+            PageHeader pageHeader = new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
+                    .setData_page_header(new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE));
+            pages.add(writePage(pageHeader, to - from, encoding, values, range));
+            locations.add(new PageLocation(pageOffset, (int) (output.getCount() - pageOffset), firstRow));
+            ranges.add(range);
+            encodings.add(encoding);
+            from = to;
+        }
+        long size = output.getCount() - chunkOffset;
+        ColumnMetaData metadata = new ColumnMetaData(
+                        ParquetTypes.getPhysicalType(column.type()),
+                        List.copyOf(encodings),
+                        List.of(column.name()),
+                        CompressionCodec.UNCOMPRESSED,
+                        rowCount,
+                        size,
+                        size,
+                        locations.getFirst().getOffset())
+                .setStatistics(createStatistics(values, ranges).setNull_count(rowCount - valueCount));
+        if (coded) {
+            metadata.setDictionary_page_offset(chunkOffset);
+        }
+        return new WrittenChunk(
+                new ColumnChunk(0).setMeta_data(metadata),
+                createColumnIndex(values, ranges, pages, rowCount),
+                new OffsetIndex(locations),
+                dictionaryPage,
+                pages);
+    }
+
+    private int countValues(int firstRow, int endRow) {
+        int count = 0;
+        for (int word = firstRow >>> 6; word < Bitmaps.getWordCount(endRow); word++) {
+            count += Long.bitCount(validity[word]);
+        }
+        return count;
+    }
+
+    /** Writes the definition levels as one run: repeated if no row is NULL, and otherwise the validity bitmap. */
+    private void encodeLevels(int firstRow, int rowCount, int valueCount) {
+        body.writeInt(0);
+        if (valueCount == rowCount) {
+            body.writeVarint((long) rowCount << 1);
+            body.writeByte(1);
+        } else {
+            int byteCount = Math.ceilDiv(rowCount, Byte.SIZE);
+            body.writeVarint((long) byteCount << 1 | 1);
+            int offset = body.allocate(byteCount);
+            for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
+                LittleEndian.putLong(body.getArray(), offset + word * Long.BYTES, validity[(firstRow >>> 6) + word]);
+            }
+        }
+        LittleEndian.putInt(body.getArray(), 0, body.size() - Integer.BYTES);
+    }
+
+    private Encoding encodeValues(ColumnValues values, boolean coded, int from, int to) {
+        if (coded) {
+            HybridEncoding.encode(dictionary.getCodes(), from, to, body);
+            return Encoding.RLE_DICTIONARY;
+        }
+        if (values.vector() instanceof LongColumn && DeltaEncoding.tryEncode(words, from, to, body)) {
+            return Encoding.DELTA_BINARY_PACKED;
+        }
+        values.writePlain(words, from, to, body);
+        return Encoding.PLAIN;
+    }
+
+    private PageEntry writeDictionaryPage(ColumnValues values) throws IOException {
+        body.reset();
+        values.writePlain(dictionary.getEntries(), 0, dictionary.getSize(), body);
+        PageHeader pageHeader = new PageHeader(PageType.DICTIONARY_PAGE, body.size(), body.size())
+                .setDictionary_page_header(new DictionaryPageHeader(dictionary.getSize(), Encoding.PLAIN));
+        return writePage(pageHeader, dictionary.getSize(), Encoding.PLAIN, values, null);
+    }
+
+    private PageEntry writePage(
+            PageHeader pageHeader, int valueCount, Encoding encoding, ColumnValues values, @Nullable WordRange range)
+            throws IOException {
+        CRC32 checksum = new CRC32();
+        checksum.update(body.getArray(), 0, body.size());
+        header.reset();
+        Util.writePageHeader(pageHeader.setCrc((int) checksum.getValue()), header);
+        header.writeTo(output);
+        long offset = output.getCount();
+        body.writeTo(output);
+        return new PageEntry(
+                offset,
+                body.size(),
+                pageHeader.getCrc(),
+                valueCount,
+                encoding,
+                range == null ? Double.POSITIVE_INFINITY : values.toDouble(range.minimum(), Double.NEGATIVE_INFINITY),
+                range == null ? Double.NEGATIVE_INFINITY : values.toDouble(range.maximum(), Double.POSITIVE_INFINITY));
+    }
+
+    private static Statistics createStatistics(ColumnValues values, List<@Nullable WordRange> ranges) {
+        long[] bounds = new long[2 * ranges.size()];
+        int count = 0;
+        for (WordRange range : ranges) {
+            if (range != null) {
+                bounds[count++] = range.minimum();
+                bounds[count++] = range.maximum();
+            }
+        }
+        Statistics statistics = new Statistics();
+        if (count > 0) {
+            WordRange range = values.findRange(bounds, 0, count);
+            byte[] minimum = values.toStatistic(range.minimum());
+            byte[] maximum = values.toStatistic(range.maximum());
+            if (Math.max(minimum.length, maximum.length) <= MAX_STATISTIC_LENGTH) {
+                statistics.setMin_value(minimum).setMax_value(maximum);
+            }
+        }
+        return statistics;
+    }
+
+    private @Nullable ColumnIndex createColumnIndex(
+            ColumnValues values, List<@Nullable WordRange> ranges, List<PageEntry> pages, int rowCount) {
+        ColumnIndex index = new ColumnIndex().setBoundary_order(BoundaryOrder.UNORDERED);
+        for (int page = 0; page < pages.size(); page++) {
+            WordRange range = ranges.get(page);
+            byte[] minimum = range == null ? new byte[0] : values.toStatistic(range.minimum());
+            byte[] maximum = range == null ? new byte[0] : values.toStatistic(range.maximum());
+            if (Math.max(minimum.length, maximum.length) > MAX_STATISTIC_LENGTH) {
+                return null;
+            }
+            index.addToNull_pages(range == null);
+            index.addToMin_values(ByteBuffer.wrap(minimum));
+            index.addToMax_values(ByteBuffer.wrap(maximum));
+            index.addToNull_counts(Math.min(pageRowCount, rowCount - page * pageRowCount)
+                    - pages.get(page).valueCount());
+        }
+        return index;
+    }
+}

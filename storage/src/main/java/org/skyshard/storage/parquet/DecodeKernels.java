@@ -1,0 +1,113 @@
+package org.skyshard.storage.parquet;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The inner loops of decoding. Every array has {@link LittleEndian#PADDING} spare elements, which may be overwritten. */
+final class DecodeKernels {
+    /** The bits that fill NULL rows: NaN for floating-point columns, and arbitrary for the others. */
+    static final int NULL_INT = 0x7FC00000;
+
+    static final long NULL_LONG = 0x7FF8000000000000L;
+
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    /** Processors with 128-bit vectors have no expand instruction, and hold less than one group of 8 codes. */
+    private static final boolean VECTORIZED = BYTES.vectorBitSize() == 256 || BYTES.vectorBitSize() == 512;
+
+    private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+    private DecodeKernels() {}
+
+    /** Unpacks {@code count} codes of 1 to 24 bits. */
+    static void unpackCodes(byte[] source, int offset, int bitWidth, int[] target, int targetOffset, int count) {
+        if (!VECTORIZED) {
+            unpackCodesScalar(source, offset, bitWidth, target, targetOffset, count);
+            return;
+        }
+        IntVector bitOffsets = LANE_INDEXES.mul(bitWidth);
+        IntVector lowWords = bitOffsets.lanewise(VectorOperators.LSHR, 5);
+        IntVector highWords = lowWords.add(1);
+        IntVector lowShifts = bitOffsets.and(31);
+        IntVector highShifts = lowShifts.neg().add(31);
+        int mask = (1 << bitWidth) - 1;
+        int stride = bitWidth * INTS.length() / 8;
+        for (int index = 0, position = offset; index < count; index += INTS.length(), position += stride) {
+            IntVector words = ByteVector.fromArray(BYTES, source, position).reinterpretAsInts();
+            IntVector low = lowWords.selectFrom(words).lanewise(VectorOperators.LSHR, lowShifts);
+            IntVector high = highWords
+                    .selectFrom(words)
+                    .lanewise(VectorOperators.LSHL, 1)
+                    .lanewise(VectorOperators.LSHL, highShifts);
+            low.or(high).and(mask).intoArray(target, targetOffset + index);
+        }
+    }
+
+    static void unpackCodesScalar(byte[] source, int offset, int bitWidth, int[] target, int targetOffset, int count) {
+        int mask = (1 << bitWidth) - 1;
+        for (int index = 0, bit = 0; index < count; index++, bit += bitWidth) {
+            target[targetOffset + index] = LittleEndian.getInt(source, offset + (bit >>> 3)) >>> (bit & 7) & mask;
+        }
+    }
+
+    /** Copies the dictionary entries of 4 or 8 bytes for {@code codes[first, first + count)} to the target's start. */
+    static void gatherValues(byte[] dictionary, int width, int[] codes, int first, int count, byte[] target) {
+        if (width == Integer.BYTES) {
+            for (int index = 0; index < count; index++) {
+                LittleEndian.putInt(target, index * 4, LittleEndian.getInt(dictionary, codes[first + index] * 4));
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                LittleEndian.putLong(target, index * 8, LittleEndian.getLong(dictionary, codes[first + index] * 8));
+            }
+        }
+    }
+
+    /** Spreads consecutive values of 4 or 8 bytes over the rows whose bit is set in {@code validity}. */
+    static void expandValues(byte[] source, int offset, int width, long[] validity, int rowCount, byte[] target) {
+        if (!VECTORIZED) {
+            expandValuesScalar(source, offset, width, validity, rowCount, target);
+        } else if (width == Integer.BYTES) {
+            expandInts(source, offset, validity, rowCount, target);
+        } else {
+            expandLongs(source, offset, validity, rowCount, target);
+        }
+    }
+
+    static void expandValuesScalar(byte[] source, int offset, int width, long[] validity, int rowCount, byte[] target) {
+        long nullBits = width == Integer.BYTES ? NULL_INT : NULL_LONG;
+        for (int row = 0, position = offset; row < rowCount; row++) {
+            long mask = -(validity[row >>> 6] >>> row & 1);
+            // A 4-byte value is moved with the next 4 bytes, which the following row overwrites.
+            LittleEndian.putLong(target, row * width, LittleEndian.getLong(source, position) & mask | nullBits & ~mask);
+            position += width & (int) mask;
+        }
+    }
+
+    private static void expandInts(byte[] source, int offset, long[] validity, int rowCount, byte[] target) {
+        IntVector nulls = IntVector.broadcast(INTS, NULL_INT);
+        for (int row = 0, position = offset; row < rowCount; row += INTS.length()) {
+            long bits = validity[row >>> 6] >>> row & (1L << INTS.length()) - 1;
+            VectorMask<Integer> valid = VectorMask.fromLong(INTS, bits);
+            IntVector values = ByteVector.fromArray(BYTES, source, position).reinterpretAsInts();
+            nulls.blend(values.expand(valid), valid).reinterpretAsBytes().intoArray(target, row * Integer.BYTES);
+            position += Long.bitCount(bits) * Integer.BYTES;
+        }
+    }
+
+    private static void expandLongs(byte[] source, int offset, long[] validity, int rowCount, byte[] target) {
+        LongVector nulls = LongVector.broadcast(LONGS, NULL_LONG);
+        for (int row = 0, position = offset; row < rowCount; row += LONGS.length()) {
+            long bits = validity[row >>> 6] >>> row & (1L << LONGS.length()) - 1;
+            VectorMask<Long> valid = VectorMask.fromLong(LONGS, bits);
+            LongVector values = ByteVector.fromArray(BYTES, source, position).reinterpretAsLongs();
+            nulls.blend(values.expand(valid), valid).reinterpretAsBytes().intoArray(target, row * Long.BYTES);
+            position += Long.bitCount(bits) * Long.BYTES;
+        }
+    }
+}

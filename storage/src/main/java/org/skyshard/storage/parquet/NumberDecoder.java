@@ -1,0 +1,84 @@
+package org.skyshard.storage.parquet;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+
+/** Decodes values of 4 or 8 bytes. It works on their bits, on a little-endian processor, until the final copy. */
+final class NumberDecoder extends ColumnDecoder {
+    private final DataType type;
+    private final int width;
+    private byte[] gathered = new byte[0];
+    private byte[] expanded = gathered;
+    private Object values = gathered;
+
+    NumberDecoder(PageCursor page, DataType type) {
+        super(page);
+        this.type = type;
+        width = ParquetTypes.getWidth(type);
+    }
+
+    @Override
+    void allocate(int rowCapacity) {
+        values = switch (type) {
+            case REAL -> new float[rowCapacity];
+            case DOUBLE -> new double[rowCapacity];
+            default -> width == Integer.BYTES ? new int[rowCapacity] : new long[rowCapacity];
+        };
+    }
+
+    @Override
+    void decodeSpan(int targetRow, int rowCount) {
+        byte[] source = page.getPlainBytes();
+        int offset = page.getPlainOffset() + page.getFirstValue() * width;
+        if (page.isCoded()) {
+            gathered = LittleEndian.ensureCapacity(gathered, rowCount * width);
+            DecodeKernels.gatherValues(
+                    (byte[]) page.getDictionary(),
+                    width,
+                    page.getCodes(),
+                    page.getFirstValue(),
+                    page.getValueCount(),
+                    gathered);
+            source = gathered;
+            offset = 0;
+        }
+        if (page.getValueCount() < rowCount) {
+            expanded = LittleEndian.ensureCapacity(expanded, rowCount * width);
+            DecodeKernels.expandValues(source, offset, width, page.getValidity(), rowCount, expanded);
+            source = expanded;
+            offset = 0;
+            if (type != DataType.REAL && type != DataType.DOUBLE) {
+                recordNulls(targetRow, rowCount);
+            }
+        }
+        copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
+    }
+
+    private void copyValues(MemorySegment source, int offset, int targetRow, int count) {
+        switch (values) {
+            case float[] array ->
+                MemorySegment.copy(source, ValueLayout.JAVA_FLOAT_UNALIGNED, offset, array, targetRow, count);
+            case double[] array ->
+                MemorySegment.copy(source, ValueLayout.JAVA_DOUBLE_UNALIGNED, offset, array, targetRow, count);
+            case int[] array ->
+                MemorySegment.copy(source, ValueLayout.JAVA_INT_UNALIGNED, offset, array, targetRow, count);
+            default -> MemorySegment.copy(source, ValueLayout.JAVA_LONG_UNALIGNED, offset, values, targetRow, count);
+        }
+    }
+
+    @Override
+    ColumnVector createVector(int rowCount) {
+        return switch (values) {
+            case float[] array -> new FloatColumn(array);
+            case double[] array -> new DoubleColumn(array);
+            case int[] array -> new IntColumn(array, getNulls());
+            default -> new LongColumn((long[]) values, getNulls());
+        };
+    }
+}

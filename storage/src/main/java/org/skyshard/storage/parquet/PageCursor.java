@@ -1,0 +1,143 @@
+package org.skyshard.storage.parquet;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.apache.parquet.format.Encoding;
+import org.skyshard.common.vector.Bitmaps;
+
+/**
+ * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available either as
+ * dictionary codes or in PLAIN form. For one thread.
+ */
+final class PageCursor {
+    private static final byte[] NO_BYTES = new byte[0];
+    private static final long[] NO_WORDS = new long[0];
+    private static final int[] NO_CODES = new int[0];
+
+    private final ParquetTable table;
+    private final PageDirectory directory;
+    private final int column;
+
+    private byte[] body = NO_BYTES;
+    private byte[] decodedDeltas = NO_BYTES;
+    private long[] pageValidity = NO_WORDS;
+    private long[] spanValidity = NO_WORDS;
+    private int[] codes = NO_CODES;
+    private PageEntry entry = PageEntry.ABSENT;
+    private int rowGroup;
+    private int firstRow;
+    private int endRow;
+    private int valuesOffset;
+    private int spanFirstValue;
+    private int spanValueCount;
+
+    PageCursor(ParquetTable table, int column) {
+        this.table = table;
+        this.directory = table.getDirectory();
+        this.column = column;
+    }
+
+    void checkRange(int row, int rowCount) {
+        Objects.checkFromIndexSize(row, rowCount, directory.getRowCount());
+    }
+
+    /** Moves to the span that starts at {@code row}, and returns its row count: at most {@code maximumRowCount}. */
+    int seekSpan(int row, int maximumRowCount) {
+        if (row < firstRow || row >= endRow) {
+            loadPage(directory.findPage(row));
+        }
+        int rowCount = Math.min(maximumRowCount, endRow - row);
+        if (entry.valueCount() == endRow - firstRow) {
+            spanFirstValue = row - firstRow;
+            spanValueCount = rowCount;
+        } else {
+            spanFirstValue = countValuesBefore(row - firstRow);
+            spanValueCount = countValuesBefore(row - firstRow + rowCount) - spanFirstValue;
+            Arrays.fill(spanValidity, 0);
+            Bitmaps.orRange(pageValidity, row - firstRow, spanValidity, 0, rowCount);
+        }
+        return rowCount;
+    }
+
+    /** Returns the index, among the page's non-NULL values, of the span's first one. */
+    int getFirstValue() {
+        return spanFirstValue;
+    }
+
+    int getValueCount() {
+        return spanValueCount;
+    }
+
+    /** Returns the span's non-NULL rows as a bitmap. Defined only if the span has a NULL row. */
+    long[] getValidity() {
+        return spanValidity;
+    }
+
+    /** Returns the current page's entry, which is a new object whenever a page is loaded. */
+    PageEntry getEntry() {
+        return entry;
+    }
+
+    boolean isCoded() {
+        return entry.encoding() == Encoding.RLE_DICTIONARY;
+    }
+
+    int[] getCodes() {
+        return codes;
+    }
+
+    Object getDictionary() {
+        return table.getDictionary(column, rowGroup);
+    }
+
+    byte[] getPlainBytes() {
+        return entry.encoding() == Encoding.PLAIN ? body : decodedDeltas;
+    }
+
+    int getPlainOffset() {
+        return entry.encoding() == Encoding.PLAIN ? valuesOffset : 0;
+    }
+
+    private void loadPage(int page) {
+        // A failed read overwrites the body, so no row may appear to be loaded until it succeeds.
+        endRow = firstRow;
+        entry = directory.getPage(column, page);
+        rowGroup = directory.findRowGroup(page);
+        body = table.readPage(column, rowGroup, entry, body);
+        valuesOffset = Integer.BYTES + LittleEndian.getInt(body, 0);
+        firstRow = directory.getFirstRow(page);
+        endRow = directory.getFirstRow(page + 1);
+        if (entry.valueCount() < endRow - firstRow) {
+            loadValidity(endRow - firstRow);
+        }
+        if (isCoded()) {
+            if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
+                codes = new int[endRow - firstRow + LittleEndian.PADDING];
+            }
+            HybridEncoding.decode(body, valuesOffset, entry.valueCount(), codes);
+        } else if (entry.encoding() == Encoding.DELTA_BINARY_PACKED) {
+            decodedDeltas = LittleEndian.ensureCapacity(decodedDeltas, entry.valueCount() * Long.BYTES);
+            DeltaEncoding.decode(body, valuesOffset, decodedDeltas);
+        }
+    }
+
+    private void loadValidity(int rowCount) {
+        int wordCount = Bitmaps.getWordCount(rowCount);
+        if (pageValidity.length <= wordCount) {
+            pageValidity = new long[wordCount + 1];
+            spanValidity = new long[wordCount + 1];
+        }
+        int offset = valuesOffset - Math.ceilDiv(rowCount, Byte.SIZE);
+        for (int word = 0; word < wordCount; word++) {
+            pageValidity[word] = LittleEndian.getLong(body, offset + word * Long.BYTES);
+        }
+    }
+
+    private int countValuesBefore(int pageRow) {
+        int count = Long.bitCount(pageValidity[pageRow >>> 6] & (1L << pageRow) - 1);
+        for (int word = 0; word < pageRow >>> 6; word++) {
+            count += Long.bitCount(pageValidity[word]);
+        }
+        return count;
+    }
+}

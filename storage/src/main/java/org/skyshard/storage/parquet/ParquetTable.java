@@ -1,0 +1,76 @@
+package org.skyshard.storage.parquet;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.BytesDictionary;
+
+/**
+ * The rows of one file. Every page is copied to its reader's buffer and checksummed there, so the bytes that are decoded
+ * are the bytes that were verified. The readers share each dictionary for the life of this object.
+ */
+public final class ParquetTable implements TableData {
+    private final PageDirectory directory;
+    private final PageSource source;
+    /** For each column chunk a {@code byte[]} of PLAIN values or a {@link BytesDictionary}. */
+    private final AtomicReferenceArray<Object> dictionaries;
+
+    public ParquetTable(PageDirectory directory, PageSource source) {
+        this.directory = directory;
+        this.source = source;
+        dictionaries = new AtomicReferenceArray<>(directory.getColumnCount() * directory.getRowGroupCount());
+    }
+
+    public PageDirectory getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public int getRowCount() {
+        return directory.getRowCount();
+    }
+
+    @Override
+    public ColumnReader openColumn(int columnIndex) {
+        PageCursor page = new PageCursor(this, Objects.checkIndex(columnIndex, directory.getColumnCount()));
+        return switch (directory.getType(columnIndex)) {
+            case SMALLINT, INTEGER, BIGINT, TIMESTAMP, REAL, DOUBLE ->
+                new NumberDecoder(page, directory.getType(columnIndex));
+            case BOOLEAN -> new BooleanDecoder(page);
+            case DECIMAL -> new DecimalDecoder(page);
+            case VARCHAR, BINARY -> new BytesDecoder(page);
+        };
+    }
+
+    /** Returns {@code buffer}, or a larger array, with the page's verified body at its start. */
+    byte[] readPage(int column, int rowGroup, PageEntry page, byte[] buffer) {
+        byte[] body = LittleEndian.ensureCapacity(buffer, page.length());
+        try {
+            source.readPage(column, rowGroup, page.offset(), page.length(), body);
+            int checksum = PageDirectory.computeChecksum(body, page.length());
+            if (checksum != page.checksum()) {
+                throw new IOException("page checksum mismatch: column=%d, offset=%d, expected=%08x, actual=%08x"
+                        .formatted(column, page.offset(), page.checksum(), checksum));
+            }
+        } catch (IOException e) {
+            throw source.reportCorruption(e);
+        }
+        return body;
+    }
+
+    Object getDictionary(int column, int rowGroup) {
+        int index = rowGroup * directory.getColumnCount() + column;
+        if (dictionaries.get(index) == null) {
+            PageEntry page = directory.getDictionaryPage(column, rowGroup);
+            byte[] body = readPage(column, rowGroup, page, new byte[page.length() + LittleEndian.PADDING]);
+            Object dictionary = switch (directory.getType(column)) {
+                case VARCHAR, BINARY -> BytesDecoder.parseStrings(body, 0, page.length(), page.valueCount());
+                default -> body;
+            };
+            dictionaries.compareAndSet(index, null, dictionary);
+        }
+        return Objects.requireNonNull(dictionaries.get(index));
+    }
+}

@@ -1,0 +1,63 @@
+package org.skyshard.storage.parquet;
+
+import java.util.Arrays;
+
+/** Assigns dictionary codes to 64-bit words in order of first use. Reusable, by one thread. */
+final class WordDictionary {
+    /** Keeps a numeric dictionary within 256 KiB, which a scan holds in cache and a lookup reads whole. */
+    private static final int MAX_SIZE = 1 << 15;
+    /** The mean number of uses of an entry below which a dictionary saves too little. */
+    private static final int MIN_USE_COUNT = 4;
+
+    private long[] entries = new long[0];
+    /** Open addressing; a slot holds code + 1, or 0 if it is empty. */
+    private char[] slots = new char[0];
+
+    private long[] codes = new long[0];
+    private int size;
+
+    /** Returns false if there are too many distinct words. */
+    boolean tryBuild(long[] words, int count) {
+        int limit = Math.min(MAX_SIZE, count / MIN_USE_COUNT);
+        if (limit == 0) {
+            return false;
+        }
+        int slotCount = Integer.highestOneBit(limit) * 8;
+        if (codes.length < count) {
+            codes = new long[count];
+            entries = new long[limit];
+            slots = new char[slotCount];
+        }
+        Arrays.fill(slots, 0, slotCount, (char) 0);
+        int shift = Long.numberOfLeadingZeros(slotCount - 1);
+        size = 0;
+        for (int index = 0; index < count; index++) {
+            long word = words[index];
+            int slot = (int) ((word ^ word >>> 32) * 0x9E3779B97F4A7C15L >>> shift);
+            while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
+                slot = slot + 1 & slotCount - 1;
+            }
+            if (slots[slot] == 0) {
+                if (size == limit) {
+                    return false;
+                }
+                entries[size++] = word;
+                slots[slot] = (char) size;
+            }
+            codes[index] = slots[slot] - 1L;
+        }
+        return true;
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    long[] getEntries() {
+        return entries;
+    }
+
+    long[] getCodes() {
+        return codes;
+    }
+}
