@@ -4,14 +4,24 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanNode;
 
-/** Creates the operator of a Aggregate plan node. */
+/** Creates the operator of an Aggregate plan node. */
 public final class AggregateOperators {
     private AggregateOperators() {}
 
-    @SuppressWarnings("DoNotCallSuggester")
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
-        throw new SkyshardException(ErrorCode.INTERNAL, "Aggregate operators are not implemented");
+        Aggregate aggregate = node.getAggregate();
+        return switch (aggregate.getMode()) {
+            case PARTIAL -> new PartialAggregateOperator(new AggregateLayout(node), context, downstream);
+            case FINAL -> new HashAggregateOperator(new AggregateLayout(node), true, context, downstream);
+            case COMPLETE ->
+                aggregate.hasClusteredColumn()
+                        ? new ClusteredAggregateOperator(node, context, downstream)
+                        : new HashAggregateOperator(new AggregateLayout(node), false, context, downstream);
+            case UNRECOGNIZED ->
+                throw new SkyshardException(ErrorCode.INTERNAL, "unknown aggregate mode " + aggregate.getModeValue());
+        };
     }
 }

@@ -1,7 +1,5 @@
 package org.skyshard.executor.window;
 
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.plan.PlanNode;
@@ -10,8 +8,9 @@ import org.skyshard.plan.PlanNode;
 public final class WindowOperators {
     private WindowOperators() {}
 
-    @SuppressWarnings("DoNotCallSuggester")
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
-        throw new SkyshardException(ErrorCode.INTERNAL, "Window operators are not implemented");
+        return node.getWindow().hasClusteredColumn()
+                ? new ClusteredWindowOperator(node, context, downstream)
+                : new SortingWindowOperator(node, context, downstream);
     }
 }

@@ -1,0 +1,69 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+
+/** What the operators derive from an Aggregate node. Immutable. */
+final class AggregateLayout {
+    private final Aggregate aggregate;
+    private final List<DataType> keyTypes;
+    private final List<StateDefinition> states = new ArrayList<>();
+    private final int[] stateIndexes;
+
+    AggregateLayout(PlanNode node) {
+        aggregate = node.getAggregate();
+        keyTypes = PlanTypes.getOutputTypes(node).subList(0, aggregate.getKeyColumnsCount());
+        stateIndexes = new int[aggregate.getCallsCount()];
+        List<StateDefinition> definitions = StateDefinition.defineStates(aggregate.getCallsList());
+        for (int call = 0; call < stateIndexes.length; call++) {
+            int firstCall = definitions.get(call).getFirstCallIndex();
+            stateIndexes[call] = firstCall == call ? states.size() : stateIndexes[firstCall];
+            if (firstCall == call) {
+                states.add(definitions.get(call));
+            }
+        }
+    }
+
+    List<Integer> getKeyColumns() {
+        return aggregate.getKeyColumnsList();
+    }
+
+    List<DataType> getKeyTypes() {
+        return keyTypes;
+    }
+
+    int getKeyCount() {
+        return keyTypes.size();
+    }
+
+    int getOutputColumnCount() {
+        return keyTypes.size() + stateIndexes.length;
+    }
+
+    /** Returns the types of the keys and serialized states. */
+    List<DataType> getPartialTypes() {
+        List<DataType> types = new ArrayList<>(keyTypes);
+        types.addAll(Collections.nCopies(stateIndexes.length, DataType.BINARY));
+        return types;
+    }
+
+    List<StateDefinition> getStates() {
+        return states;
+    }
+
+    /** Returns the call of an output column that is not a key. */
+    AggregateCall getCall(int outputColumn) {
+        return aggregate.getCalls(outputColumn - keyTypes.size());
+    }
+
+    /** Returns the index in {@link #getStates} of an output column that is not a key. */
+    int getStateIndex(int outputColumn) {
+        return stateIndexes[outputColumn - keyTypes.size()];
+    }
+}

@@ -1,0 +1,152 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.spill.RowCopier;
+
+/** A hash table of groups with their accumulators, in memory. */
+final class GroupStates {
+    private static final int TARGET_BATCH_BYTES = 1 << 20;
+
+    private final AggregateLayout layout;
+    private final GroupTable table;
+    private final Accumulator[] accumulators;
+    private int[] groupIds = new int[0];
+    private int capacity = 1;
+    private long rowCount;
+
+    GroupStates(AggregateLayout layout) {
+        this.layout = layout;
+        table = new GroupTable(layout.getKeyTypes());
+        accumulators = new Accumulator[layout.getStates().size()];
+        Arrays.setAll(accumulators, index -> layout.getStates().get(index).createAccumulator(capacity));
+    }
+
+    /** Without keys there is always one group. */
+    int getGroupCount() {
+        return layout.getKeyCount() == 0 ? 1 : table.getGroupCount();
+    }
+
+    /** Returns the number of rows added or merged. */
+    long getRowCount() {
+        return rowCount;
+    }
+
+    long getRetainedBytes() {
+        long bytes = table.getRetainedBytes();
+        for (Accumulator accumulator : accumulators) {
+            bytes += accumulator.getRetainedBytes();
+        }
+        return bytes;
+    }
+
+    void addRows(RowBatch batch) {
+        InputRows rows = new InputRows(batch.getSelection(), batch.getRowCount());
+        Grouping grouping = assignGroups(batch, layout.getKeyColumns(), rows);
+        for (int state = 0; state < accumulators.length; state++) {
+            layout.getStates().get(state).addRows(accumulators[state], batch, rows, grouping);
+        }
+    }
+
+    /** Merges rows that {@link #writeStates} produced. */
+    void mergeStates(RowBatch batch) {
+        InputRows rows = new InputRows(batch.getSelection(), batch.getRowCount());
+        List<Integer> keyColumns =
+                IntStream.range(0, layout.getKeyCount()).boxed().toList();
+        int[] groups = assignGroups(batch, keyColumns, rows).getGroupIds();
+        int[] indexes = rows.getRows();
+        for (int state = 0; state < accumulators.length; state++) {
+            int column = layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex();
+            StateReader reader = new StateReader((BytesColumn) batch.getColumn(column));
+            for (int i = 0; i < rows.getCount(); i++) {
+                reader.seekRow(indexes[i]);
+                accumulators[state].mergeState(groups[i], reader);
+            }
+        }
+    }
+
+    /** Passes the keys and serialized states to the consumer, in batches of bounded size. */
+    void writeStates(Consumer<Batch> consumer) {
+        for (int first = 0; first < getGroupCount(); ) {
+            StateWriter[] writers = new StateWriter[accumulators.length];
+            Arrays.setAll(writers, _ -> new StateWriter());
+            int limit = Math.min(getGroupCount(), first + Batch.TARGET_ROW_COUNT);
+            int end = first;
+            for (long bytes = 0; end < limit && bytes < TARGET_BATCH_BYTES; end++) {
+                bytes = 0;
+                for (int state = 0; state < accumulators.length; state++) {
+                    accumulators[state].writeState(end, writers[state]);
+                    writers[state].finishState();
+                    bytes += writers[state].getByteCount();
+                }
+            }
+            consumer.accept(buildStateBatch(first, end - first, writers));
+            first = end;
+        }
+    }
+
+    /** Passes the keys and results downstream, until it is satisfied. */
+    void emitResults(Operator downstream, ExecutionContext context) {
+        for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += Batch.TARGET_ROW_COUNT) {
+            context.checkCancelled();
+            int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));
+            downstream.consume(new ResultBatch(groups.length, layout.getOutputColumnCount()) {
+                @Override
+                ColumnVector computeColumn(int index, Selection rows) {
+                    int count = rows.getCount();
+                    int[] selected = Indexes.gatherElements(groups, rows.getRows(), count);
+                    return index < layout.getKeyCount()
+                            ? table.getKeyColumn(index, selected, count)
+                            : accumulators[layout.getStateIndex(index)].computeResults(
+                                    layout.getCall(index), selected, count);
+                }
+            });
+        }
+    }
+
+    private Grouping assignGroups(RowBatch batch, List<Integer> keyColumns, InputRows rows) {
+        int count = rows.getCount();
+        rowCount += count;
+        if (keyColumns.isEmpty()) {
+            return Grouping.createSingleGroup(count);
+        }
+        if (groupIds.length < count) {
+            groupIds = new int[count + count / 4];
+        }
+        table.insertRows(RowCopier.viewColumns(batch, keyColumns), rows.getRows(), count, groupIds);
+        if (table.getGroupCount() > capacity) {
+            capacity = Math.max(table.getGroupCount(), capacity + capacity / 2);
+            for (Accumulator accumulator : accumulators) {
+                accumulator.resize(capacity);
+            }
+        }
+        return Grouping.createFromIds(groupIds, count);
+    }
+
+    private Batch buildStateBatch(int firstGroup, int count, StateWriter[] writers) {
+        int[] groups = Indexes.createSequence(firstGroup, count);
+        int[] nullCodes = new int[count];
+        Arrays.fill(nullCodes, BytesColumn.NULL_CODE);
+        ColumnVector[] columns = new ColumnVector[layout.getOutputColumnCount()];
+        Arrays.fill(columns, new BytesColumn(nullCodes, new BytesDictionary(new byte[0], new int[1], 0)));
+        for (int key = 0; key < layout.getKeyCount(); key++) {
+            columns[key] = table.getKeyColumn(key, groups, count);
+        }
+        for (int state = 0; state < writers.length; state++) {
+            columns[layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex()] =
+                    writers[state].buildColumn();
+        }
+        return new Batch(count, Arrays.asList(columns));
+    }
+}

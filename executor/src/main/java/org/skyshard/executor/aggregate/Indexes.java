@@ -1,0 +1,36 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.Arrays;
+
+/** Arrays of row or group indexes. */
+public final class Indexes {
+    private Indexes() {}
+
+    /** Returns {@code first, first + 1, ...}, with {@code count} elements. */
+    public static int[] createSequence(int first, int count) {
+        int[] indexes = new int[count];
+        for (int i = 0; i < count; i++) {
+            indexes[i] = first + i;
+        }
+        return indexes;
+    }
+
+    /** Returns {@code length} elements: i at index {@code indexes[i]}, for each i below {@code count}, and -1 elsewhere. */
+    public static int[] invertPermutation(int[] indexes, int count, int length) {
+        int[] inverse = new int[length];
+        Arrays.fill(inverse, -1);
+        for (int i = 0; i < count; i++) {
+            inverse[indexes[i]] = i;
+        }
+        return inverse;
+    }
+
+    /** Returns {@code values[indexes[i]]} for each i below {@code count}. */
+    public static int[] gatherElements(int[] values, int[] indexes, int count) {
+        int[] gathered = new int[count];
+        for (int i = 0; i < count; i++) {
+            gathered[i] = values[indexes[i]];
+        }
+        return gathered;
+    }
+}

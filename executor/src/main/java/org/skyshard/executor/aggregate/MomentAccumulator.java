@@ -1,0 +1,133 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.plan.AggregateCall;
+
+/**
+ * The count, exact sums and exact sums of products of one or two numeric arguments, over the rows in which none is
+ * NULL. {@link MomentResults} derives SUM, AVG, the variances and the two-argument statistics from them.
+ */
+final class MomentAccumulator implements Accumulator {
+    private static final int POSITIVE_INFINITY = 1;
+    private static final int NEGATIVE_INFINITY = 2;
+    private static final int INFINITY_FLAG_BITS = 2;
+
+    private final int argumentCount;
+    private final CountAccumulator counts = new CountAccumulator();
+    /** The sums of the arguments, then those of the products (0, 0), (0, 1) and (1, 1), as far as they are needed. */
+    private final ExactSums[] sums;
+    /** For each group, two flags for each argument. */
+    private byte[] infinities = new byte[0];
+
+    MomentAccumulator(int argumentCount, boolean withProducts) {
+        this.argumentCount = argumentCount;
+        sums = new ExactSums[argumentCount + (withProducts ? 2 * argumentCount - 1 : 0)];
+        for (int index = 0; index < sums.length; index++) {
+            sums[index] = new ExactSums(index < argumentCount ? 1 : 2);
+        }
+    }
+
+    @Override
+    public void resize(int groupCapacity) {
+        counts.resize(groupCapacity);
+        infinities = Arrays.copyOf(infinities, groupCapacity);
+        for (ExactSums sum : sums) {
+            sum.resize(groupCapacity);
+        }
+    }
+
+    @Override
+    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+        Workspace workspace = Workspace.getInstance(rows.getCount());
+        Addends[] addends = new Addends[argumentCount];
+        for (int argument = 0; argument < argumentCount; argument++) {
+            double[] buffer = argument == 0 ? workspace.firstValues : workspace.secondValues;
+            addends[argument] = Addends.gatherColumn(arguments.get(argument), rows, valid, buffer);
+        }
+        counts.addPositions(grouping, valid);
+        for (int argument = 0; argument < argumentCount; argument++) {
+            addends[argument].applyMask(valid, rows.getCount());
+            sums[argument].addValues(addends[argument], grouping);
+            if (Double.isInfinite(addends[argument].getBound(0))) {
+                flagInfinities(argument, addends[argument].getComponent(0), grouping);
+            }
+        }
+        for (int product = 0; product < sums.length - argumentCount; product++) {
+            sums[argumentCount + product].addProducts(addends[product / 2], addends[(product + 1) / 2], grouping);
+        }
+    }
+
+    @Override
+    public void combineGroups(int[] targets, int[] sources, int count) {
+        counts.combineGroups(targets, sources, count);
+        for (int i = 0; i < count; i++) {
+            infinities[targets[i]] |= infinities[sources[i]];
+        }
+        for (ExactSums sum : sums) {
+            sum.combineGroups(targets, sources, count);
+        }
+    }
+
+    @Override
+    public void writeState(int group, StateWriter output) {
+        counts.writeState(group, output);
+        output.writeByte(infinities[group]);
+        for (ExactSums sum : sums) {
+            sum.writeState(group, output);
+        }
+    }
+
+    @Override
+    public void mergeState(int group, StateReader input) {
+        counts.mergeState(group, input);
+        infinities[group] |= (byte) input.readByte();
+        for (ExactSums sum : sums) {
+            sum.mergeState(group, input);
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        return new MomentResults(this, groups, count).computeColumn(call);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        long bytes = counts.getRetainedBytes() + infinities.length;
+        for (ExactSums sum : sums) {
+            bytes += sum.getRetainedBytes();
+        }
+        return bytes;
+    }
+
+    CountAccumulator getCounts() {
+        return counts;
+    }
+
+    ExactSums getSums(int argument) {
+        return sums[argument];
+    }
+
+    ExactSums getProductSums(int firstArgument, int secondArgument) {
+        return sums[argumentCount + firstArgument + secondArgument];
+    }
+
+    /** Returns the floating-point sum of an argument's infinite values: zero, an infinity, or NaN. */
+    double sumInfinities(int argument, int group) {
+        int flags = infinities[group] >> INFINITY_FLAG_BITS * argument;
+        return ((flags & POSITIVE_INFINITY) == 0 ? 0 : Double.POSITIVE_INFINITY)
+                + ((flags & NEGATIVE_INFINITY) == 0 ? 0 : Double.NEGATIVE_INFINITY);
+    }
+
+    private void flagInfinities(int argument, double[] values, Grouping grouping) {
+        int[] groupIds = grouping.getGroupIds();
+        for (int i = 0; i < grouping.getCount(); i++) {
+            if (Double.isInfinite(values[i])) {
+                int flag = values[i] > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+                infinities[groupIds[i]] |= (byte) (flag << INFINITY_FLAG_BITS * argument);
+            }
+        }
+    }
+}

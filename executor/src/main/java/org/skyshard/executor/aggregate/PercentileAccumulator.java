@@ -1,0 +1,122 @@
+package org.skyshard.executor.aggregate;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.PlanTypes;
+
+/** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
+final class PercentileAccumulator implements Accumulator {
+    private final DataType type;
+    private final GroupedKeys values = new GroupedKeys();
+    private int capacity;
+
+    PercentileAccumulator(DataType type) {
+        this.type = type;
+    }
+
+    @Override
+    public void resize(int groupCapacity) {
+        capacity = groupCapacity;
+    }
+
+    @Override
+    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+        long[] keys = Workspace.getInstance(rows.getCount()).keys;
+        OrderedKeys.gatherKeys(arguments.getFirst(), rows, keys, valid);
+        long[] output = values.reserveKeys(rows.getCount());
+        if (grouping.hasRuns()) {
+            int[] offsets = grouping.getRunOffsets();
+            for (int run = 0; run < grouping.getRunCount(); run++) {
+                int end = values.getKeyCount();
+                for (int i = offsets[run]; i < offsets[run + 1]; i++) {
+                    output[end] = keys[i];
+                    end += (int) (valid[i >>> 6] >>> i) & 1;
+                }
+                values.commitKeys(grouping.getRunGroups()[run], end);
+            }
+            return;
+        }
+        int[] groupIds = grouping.getGroupIds();
+        for (int i = 0; i < rows.getCount(); i++) {
+            if (Bitmaps.isSet(valid, i)) {
+                values.appendKey(groupIds[i], keys[i]);
+            }
+        }
+    }
+
+    /** Writes the count and the values: four bytes for a REAL, and a key of eight bytes otherwise. */
+    @Override
+    public void writeState(int group, StateWriter output) {
+        int[] offsets = values.getGroupOffsets(capacity);
+        long[] keys = values.getKeys();
+        int count = offsets[group + 1] - offsets[group];
+        output.writeCount(count);
+        ByteBuffer buffer = output.reserveBytes(Math.multiplyExact(count, type == DataType.REAL ? 4 : 8));
+        for (int i = offsets[group]; i < offsets[group + 1]; i++) {
+            if (type == DataType.REAL) {
+                buffer.putFloat((float) OrderedKeys.decodeDouble(keys[i]));
+            } else {
+                buffer.putLong(keys[i]);
+            }
+        }
+    }
+
+    @Override
+    public void mergeState(int group, StateReader input) {
+        int count = (int) input.readCount();
+        long[] keys = values.reserveKeys(count);
+        int end = values.getKeyCount() + count;
+        for (int i = values.getKeyCount(); i < end; i++) {
+            keys[i] = type == DataType.REAL
+                    ? OrderedKeys.encodeDouble(Float.intBitsToFloat(input.readInt()))
+                    : input.readLong();
+        }
+        values.commitKeys(group, end);
+    }
+
+    @Override
+    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        int[] offsets = values.getGroupOffsets(capacity);
+        KeySelector selector = new KeySelector();
+        ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        results.reserve(count);
+        for (int i = 0; i < count; i++) {
+            int start = offsets[groups[i]];
+            int end = offsets[groups[i] + 1];
+            if (start == end) {
+                results.appendNull();
+                continue;
+            }
+            PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
+            selector.selectRanks(values.getKeys(), start, end, ranks);
+            appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return values.getRetainedBytes() + 8L * capacity;
+    }
+
+    static void appendPercentile(
+            AggregateCall call,
+            DataType type,
+            PercentileRanks ranks,
+            long lowerKey,
+            long upperKey,
+            ColumnBuilder results) {
+        if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
+            OrderedKeys.appendValue(lowerKey, type, results);
+        } else {
+            results.appendDouble(ranks.interpolateValues(
+                    OrderedKeys.convertToDouble(lowerKey, type), OrderedKeys.convertToDouble(upperKey, type)));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanTypes;
+
+/** The calls that share one accumulator, such as AVG(x) and STDDEV(x), and the input that it reads. */
+final class StateDefinition {
+    private static final int NO_FILTER = -1;
+
+    private final Signature signature;
+    private final List<AggregateCall> calls = new ArrayList<>();
+    private final int firstCallIndex;
+
+    private StateDefinition(Signature signature, int firstCallIndex) {
+        this.signature = signature;
+        this.firstCallIndex = firstCallIndex;
+    }
+
+    /** Returns the definition of each call. Calls that share a state have the same object. */
+    static List<StateDefinition> defineStates(List<AggregateCall> calls) {
+        Map<Signature, StateDefinition> definitions = new HashMap<>();
+        List<StateDefinition> result = new ArrayList<>(calls.size());
+        for (AggregateCall call : calls) {
+            StateDefinition definition =
+                    definitions.computeIfAbsent(createSignature(call), key -> new StateDefinition(key, result.size()));
+            definition.calls.add(call);
+            result.add(definition);
+        }
+        return result;
+    }
+
+    /** Returns the index of the call whose column carries the serialized state. The other calls' columns are NULL. */
+    int getFirstCallIndex() {
+        return firstCallIndex;
+    }
+
+    /** Returns true if the state has a bounded size, and so supports {@link Accumulator#combineGroups}. */
+    boolean isCombinable() {
+        return !signature.distinct()
+                && switch (signature.kind()) {
+                    case COUNT, MOMENTS, EXTREMA, BYTES_MINIMUM, BYTES_MAXIMUM -> true;
+                    case VALUES, BYTES_VALUES, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
+                };
+    }
+
+    /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
+    boolean isValueList() {
+        return signature.kind() == Kind.VALUES && !signature.distinct();
+    }
+
+    Accumulator createAccumulator(int groupCapacity) {
+        AggregateCall call = calls.getFirst();
+        Accumulator accumulator = switch (signature.kind()) {
+            case COUNT -> new CountAccumulator();
+            case MOMENTS -> new MomentAccumulator(call.getArgumentColumnsCount(), needsProducts());
+            case EXTREMA -> new ExtremumAccumulator(getValueType(call), calls);
+            case BYTES_MINIMUM -> new BytesExtremumAccumulator(getValueType(call), false);
+            case BYTES_MAXIMUM -> new BytesExtremumAccumulator(getValueType(call), true);
+            case VALUES -> new PercentileAccumulator(getValueType(call));
+            case BYTES_VALUES -> new BytesPercentileAccumulator(getValueType(call));
+            case BOUNDED_HISTOGRAM -> new HistogramAccumulator(getValueType(call), false);
+            case EXACT_HISTOGRAM -> new HistogramAccumulator(getValueType(call), true);
+        };
+        if (signature.distinct()) {
+            List<DataType> types = call.getArgumentTypesList().stream()
+                    .map(PlanTypes::toDataType)
+                    .toList();
+            accumulator = new DistinctAccumulator(types, accumulator);
+        }
+        accumulator.resize(groupCapacity);
+        return accumulator;
+    }
+
+    /** Adds the rows that pass the calls' FILTER. */
+    void addRows(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
+        long[] valid = signature.filterColumn() == NO_FILTER
+                ? rows.createFullBitmap()
+                : rows.gatherBits(((BooleanColumn) batch.getColumn(signature.filterColumn())).values());
+        accumulator.addRows(RowCopier.viewColumns(batch, signature.argumentColumns()), rows, grouping, valid);
+    }
+
+    private boolean needsProducts() {
+        for (AggregateCall call : calls) {
+            switch (call.getFunction()) {
+                case SUM, AVG, REGR_AVGX, REGR_AVGY -> {}
+                default -> {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static Signature createSignature(AggregateCall call) {
+        Kind kind = chooseKind(call);
+        boolean ignoresDuplicates = kind == Kind.EXTREMA || kind == Kind.BYTES_MINIMUM || kind == Kind.BYTES_MAXIMUM;
+        return new Signature(
+                kind,
+                call.getArgumentColumnsList(),
+                call.hasFilterColumn() ? call.getFilterColumn() : NO_FILTER,
+                call.getDistinct() && !ignoresDuplicates);
+    }
+
+    private static Kind chooseKind(AggregateCall call) {
+        return switch (call.getFunction()) {
+            case COUNT, REGR_COUNT -> Kind.COUNT;
+            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR -> Kind.MOMENTS;
+            case REGR_SLOPE, REGR_INTERCEPT, REGR_R2, REGR_AVGX, REGR_AVGY, REGR_SXX, REGR_SYY, REGR_SXY ->
+                Kind.MOMENTS;
+            case BOOL_AND, BOOL_OR -> Kind.EXTREMA;
+            case MIN -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MINIMUM;
+            case MAX -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MAXIMUM;
+            case PERCENTILE_CONT, PERCENTILE_DISC -> {
+                if (call.getArgumentColumnsCount() > 1) {
+                    yield Kind.EXACT_HISTOGRAM;
+                }
+                yield OrderedKeys.isSupported(getValueType(call)) ? Kind.VALUES : Kind.BYTES_VALUES;
+            }
+            case PERCENTILE_LOWER_BOUND, PERCENTILE_UPPER_BOUND -> Kind.BOUNDED_HISTOGRAM;
+            case UNRECOGNIZED ->
+                throw new SkyshardException(
+                        ErrorCode.INTERNAL, "unknown aggregate function " + call.getFunctionValue());
+        };
+    }
+
+    private static DataType getValueType(AggregateCall call) {
+        return PlanTypes.toDataType(call.getArgumentTypes(0));
+    }
+
+    private enum Kind {
+        COUNT,
+        MOMENTS,
+        EXTREMA,
+        BYTES_MINIMUM,
+        BYTES_MAXIMUM,
+        VALUES,
+        BYTES_VALUES,
+        BOUNDED_HISTOGRAM,
+        EXACT_HISTOGRAM
+    }
+
+    private record Signature(Kind kind, List<Integer> argumentColumns, int filterColumn, boolean distinct) {}
+}

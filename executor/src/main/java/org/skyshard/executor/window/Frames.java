@@ -1,0 +1,97 @@
+package org.skyshard.executor.window;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import org.skyshard.executor.aggregate.Indexes;
+import org.skyshard.executor.aggregate.Ranges;
+import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.plan.SortKey;
+import org.skyshard.plan.WindowCall;
+
+/** Computes the frame of each position, as up to three disjoint ranges in window order. */
+final class Frames {
+    private Frames() {}
+
+    /** Returns true if every row's frame is its whole partition. */
+    static boolean coversPartition(WindowCall call, List<SortKey> orderKeys) {
+        boolean allPeers = orderKeys.isEmpty() && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
+        WindowCall.Bound.Kind start = call.getStart().getKind();
+        WindowCall.Bound.Kind end = call.getEnd().getKind();
+        return call.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS
+                && (start == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
+                        || (allPeers && start == WindowCall.Bound.Kind.CURRENT_ROW))
+                && (end == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING
+                        || (allPeers && end == WindowCall.Bound.Kind.CURRENT_ROW));
+    }
+
+    static List<Ranges> computeFrames(WindowCall call, OrderedRows ordered) {
+        int[] starts = computeBounds(call.getFrameUnit(), call.getStart(), 0, ordered);
+        int[] ends = computeBounds(call.getFrameUnit(), call.getEnd(), 1, ordered);
+        WindowCall.Exclusion exclusion = call.getExclusion();
+        if (exclusion == WindowCall.Exclusion.EXCLUDE_NO_OTHERS) {
+            return List.of(new Ranges(starts, ends));
+        }
+        int[] rowStarts = Indexes.createSequence(0, ordered.getCount());
+        int[] rowEnds = Indexes.createSequence(1, ordered.getCount());
+        boolean onlyRow = exclusion == WindowCall.Exclusion.EXCLUDE_CURRENT_ROW;
+        int[] excludedStarts = onlyRow ? rowStarts : expandBounds(ordered.getPeerGroups(), 0);
+        int[] excludedEnds = onlyRow ? rowEnds : expandBounds(ordered.getPeerGroups(), 1);
+        Ranges before = new Ranges(starts, combineBounds(ends, excludedStarts, Math::min));
+        Ranges after = new Ranges(combineBounds(starts, excludedEnds, Math::max), ends);
+        if (exclusion != WindowCall.Exclusion.EXCLUDE_TIES) {
+            return List.of(before, after);
+        }
+        Ranges row = new Ranges(combineBounds(starts, rowStarts, Math::max), combineBounds(ends, rowEnds, Math::min));
+        return List.of(before, row, after);
+    }
+
+    /** {@code side} is 0 for the start of the frame, and 1 for its exclusive end. */
+    private static int[] computeBounds(
+            WindowCall.FrameUnit unit, WindowCall.Bound bound, int side, OrderedRows ordered) {
+        WindowCall.Bound.Kind kind = bound.getKind();
+        if (kind == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING || kind == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING) {
+            return expandBounds(ordered.getPartitions(), kind == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING ? 0 : 1);
+        }
+        if (unit == WindowCall.FrameUnit.RANGE && kind != WindowCall.Bound.Kind.CURRENT_ROW) {
+            return RangeBounds.computeBounds(bound, side, ordered);
+        }
+        long distance = Math.min(bound.getOffset().getLongValue(), Integer.MAX_VALUE);
+        long shift = side
+                + switch (kind) {
+                    case PRECEDING -> -distance;
+                    case FOLLOWING -> distance;
+                    default -> 0;
+                };
+        Segments peers = unit == WindowCall.FrameUnit.ROWS ? null : ordered.getPeerGroups();
+        int[] peerIndexes = peers == null ? null : peers.computeSegmentIndexes();
+        int[] offsets = ordered.getPartitions().offsets();
+        int[] bounds = new int[ordered.getCount()];
+        for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
+            int start = offsets[partition];
+            int end = offsets[partition + 1];
+            for (int i = start; i < end; i++) {
+                long position = peers == null || peerIndexes == null
+                        ? i + shift
+                        : peers.offsets()[Math.clamp(peerIndexes[i] + shift, 0, peers.count())];
+                bounds[i] = Math.clamp(position, start, end);
+            }
+        }
+        return bounds;
+    }
+
+    /** Returns the start (side 0) or the end (side 1) of each position's segment. */
+    private static int[] expandBounds(Segments segments, int side) {
+        int[] bounds = segments.computeSegmentIndexes();
+        for (int i = 0; i < bounds.length; i++) {
+            bounds[i] = segments.offsets()[bounds[i] + side];
+        }
+        return bounds;
+    }
+
+    private static int[] combineBounds(int[] first, int[] second, IntBinaryOperator operator) {
+        int[] bounds = new int[first.length];
+        Arrays.setAll(bounds, i -> operator.applyAsInt(first[i], second[i]));
+        return bounds;
+    }
+}

@@ -1,0 +1,78 @@
+package org.skyshard.executor.window;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.aggregate.Indexes;
+import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.plan.SortKey;
+
+/** The selected rows of a batch of whole partitions, in window order. A row's index in this order is its position. */
+final class OrderedRows {
+    private final RowBatch batch;
+    private final List<SortKey> orderKeys;
+    private final int[] rows;
+    private final Segments partitions;
+    private @Nullable Segments peerGroups;
+    private int @Nullable [] positions;
+
+    OrderedRows(RowBatch batch, List<SortKey> orderKeys, int[] rows, Segments partitions) {
+        this.batch = batch;
+        this.orderKeys = orderKeys;
+        this.rows = rows;
+        this.partitions = partitions;
+    }
+
+    RowBatch getBatch() {
+        return batch;
+    }
+
+    List<SortKey> getOrderKeys() {
+        return orderKeys;
+    }
+
+    int getCount() {
+        return partitions.getPositionCount();
+    }
+
+    /** Returns the batch row at each position. */
+    int[] getRows() {
+        return rows;
+    }
+
+    Segments getPartitions() {
+        return partitions;
+    }
+
+    /** Returns the ranges of rows in one partition that tie on the order keys. */
+    Segments getPeerGroups() {
+        if (peerGroups == null) {
+            List<ColumnVector> keys = new ArrayList<>();
+            for (SortKey key : orderKeys) {
+                keys.add(batch.getColumn(key.getColumn()));
+            }
+            peerGroups = partitions.splitByKeys(keys, rows);
+        }
+        return peerGroups;
+    }
+
+    /** Converts a column that is indexed by position to one that is indexed by batch row. */
+    ColumnVector scatterValues(ColumnVector values) {
+        if (positions == null) {
+            positions = Indexes.invertPermutation(rows, getCount(), batch.getRowCount());
+        }
+        return Vectors.gather(values, positions, batch.getRowCount());
+    }
+
+    /** Returns a column whose row {@code getRows()[i]} is {@code source[sourceRows[i]]}; source row -1 gives NULL. */
+    ColumnVector scatterValues(ColumnVector source, int[] sourceRows) {
+        int[] sourceRowOfBatchRow = new int[batch.getRowCount()];
+        for (int i = 0; i < getCount(); i++) {
+            sourceRowOfBatchRow[rows[i]] = sourceRows[i];
+        }
+        return Vectors.gather(source, sourceRowOfBatchRow, batch.getRowCount());
+    }
+}

@@ -1,0 +1,94 @@
+package org.skyshard.executor.window;
+
+import com.google.common.math.LongMath;
+import java.math.BigDecimal;
+import java.util.function.IntBinaryOperator;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.executor.aggregate.OrderedKeys;
+import org.skyshard.plan.Literal;
+import org.skyshard.plan.SortKey;
+import org.skyshard.plan.WindowCall;
+
+/** The bounds of RANGE frames with an offset, which apply to the value of the only order key. */
+final class RangeBounds {
+    private RangeBounds() {}
+
+    /**
+     * Returns for each position the first position at (side 0) or beyond (side 1) its value plus the offset. NULL is
+     * infinitely far from every value, and at distance zero from NULL.
+     */
+    static int[] computeBounds(WindowCall.Bound bound, int side, OrderedRows ordered) {
+        SortKey key = ordered.getOrderKeys().getFirst();
+        ColumnVector column = ordered.getBatch().getColumn(key.getColumn());
+        boolean subtracted = (bound.getKind() == WindowCall.Bound.Kind.PRECEDING) != key.getDescending();
+        IntBinaryOperator comparator = createComparator(column, bound.getOffset(), subtracted);
+        int direction = key.getDescending() ? -1 : 1;
+        int nullOrder = key.getNullsFirst() ? -1 : 1;
+        int[] rows = ordered.getRows();
+        int[] offsets = ordered.getPartitions().offsets();
+        int[] bounds = new int[ordered.getCount()];
+        for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
+            int position = offsets[partition];
+            int end = offsets[partition + 1];
+            for (int i = position; i < end; i++) {
+                boolean currentIsNull = column.isNull(rows[i]);
+                for (; position < end; position++) {
+                    boolean otherIsNull = column.isNull(rows[position]);
+                    int order = currentIsNull || otherIsNull
+                            ? Integer.signum(Boolean.compare(otherIsNull, currentIsNull)) * nullOrder
+                            : comparator.applyAsInt(rows[position], rows[i]) * direction;
+                    if (order >= side) {
+                        break;
+                    }
+                }
+                bounds[i] = position;
+            }
+        }
+        return bounds;
+    }
+
+    /** Returns a function that compares its first row's value with its second row's value plus or minus the offset. */
+    private static IntBinaryOperator createComparator(ColumnVector column, Literal offset, boolean subtracted) {
+        int sign = subtracted ? -1 : 1;
+        if (column instanceof DoubleColumn || column instanceof FloatColumn) {
+            double shift = sign
+                    * (offset.hasDoubleValue()
+                            ? offset.getDoubleValue()
+                            : toDecimal(offset).doubleValue());
+            return (other, current) ->
+                    Double.compare(getDouble(column, other) + 0.0, getDouble(column, current) + shift + 0.0);
+        }
+        if (offset.hasLongValue() && offset.getLongValue() < Long.MAX_VALUE && !(column instanceof DecimalColumn)) {
+            long shift = sign * offset.getLongValue();
+            return (other, current) -> Long.compare(
+                    LongMath.saturatedSubtract(
+                            OrderedKeys.encodeValue(column, other), OrderedKeys.encodeValue(column, current)),
+                    shift);
+        }
+        BigDecimal shift = toDecimal(offset).multiply(BigDecimal.valueOf(sign));
+        return (other, current) ->
+                getDecimal(column, other).compareTo(getDecimal(column, current).add(shift));
+    }
+
+    private static double getDouble(ColumnVector column, int row) {
+        return column instanceof FloatColumn(float[] values) ? values[row] : ((DoubleColumn) column).values()[row];
+    }
+
+    private static BigDecimal getDecimal(ColumnVector column, int row) {
+        return column instanceof DecimalColumn decimals
+                ? new BigDecimal(decimals.getBigInteger(row))
+                : BigDecimal.valueOf(OrderedKeys.encodeValue(column, row));
+    }
+
+    private static BigDecimal toDecimal(Literal offset) {
+        if (offset.hasDoubleValue()) {
+            return new BigDecimal(Math.min(offset.getDoubleValue(), Double.MAX_VALUE));
+        }
+        return offset.hasStringValue()
+                ? new BigDecimal(offset.getStringValue())
+                : BigDecimal.valueOf(offset.getLongValue());
+    }
+}

@@ -1,0 +1,89 @@
+package org.skyshard.executor.hash;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.aggregate.RandomRows;
+import org.skyshard.executor.aggregate.ReferenceAggregates;
+
+class GroupTableTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+    void assignsOneIdAndOneHashToEachDistinctKey(int seed) {
+        Random random = new Random(seed * 7919L);
+        List<Integer> columns =
+                random.ints(1 + seed % 3, 0, RandomRows.TYPES.size()).boxed().toList();
+        List<DataType> types = columns.stream().map(RandomRows.TYPES::get).toList();
+        GroupTable table = new GroupTable(types);
+        Map<List<Object>, Integer> expectedIds = new HashMap<>();
+        Map<List<Object>, Long> expectedHashes = new HashMap<>();
+        for (int round = 0; round < 6; round++) {
+            List<List<Object>> rows = RandomRows.createRows(random, 1 + random.nextInt(3000));
+            List<ColumnVector> keys = columns.stream()
+                    .map(Batches.fromRows(RandomRows.TYPES, rows)::getColumn)
+                    .toList();
+            int[] selected =
+                    IntStream.range(0, rows.size()).filter(row -> row % 7 != 1).toArray();
+            int count = selected.length;
+            List<List<Object>> values = IntStream.of(selected)
+                    .mapToObj(row -> ReferenceAggregates.projectRow(rows.get(row), columns))
+                    .toList();
+            int[] ids = new int[count];
+            long[] hashes = new long[count];
+
+            table.createLookup().findRows(keys, selected, count, ids);
+            assertThat(ids)
+                    .isEqualTo(values.stream()
+                            .mapToInt(key -> expectedIds.getOrDefault(key, GroupTable.ABSENT))
+                            .toArray());
+
+            table.insertRows(keys, selected, count, ids);
+            KeyHashes.hashRows(keys, selected, count, hashes);
+            for (int i = 0; i < count; i++) {
+                expectedIds.putIfAbsent(values.get(i), expectedIds.size());
+                expectedHashes.putIfAbsent(values.get(i), hashes[i]);
+                assertThat(ids[i]).isEqualTo(expectedIds.get(values.get(i)));
+                assertThat(hashes[i]).isEqualTo(expectedHashes.get(values.get(i)));
+            }
+            List<ColumnVector> storedKeys = IntStream.range(0, columns.size())
+                    .mapToObj(key -> table.getKeyColumn(key, ids, count))
+                    .toList();
+            assertThat(Batches.toRows(new Batch(count, storedKeys))).isEqualTo(values);
+        }
+        assertThat(new HashSet<>(expectedHashes.values())).hasSize(table.getGroupCount());
+    }
+
+    @Test
+    void distinguishesNullFromEveryBigint() {
+        List<DataType> types = List.of(DataType.BIGINT);
+        Batch batch = Batches.fromRows(
+                types,
+                Stream.of(Long.MIN_VALUE, Long.MIN_VALUE + 1, 0L, null)
+                        .map(Collections::singletonList)
+                        .toList());
+        int[] rows = {0, 1, 2, 3};
+        int[] ids = new int[4];
+        GroupTable table = new GroupTable(types);
+
+        table.insertRows(batch.columns(), rows, 3, ids);
+        table.createLookup().findRows(batch.columns(), rows, 4, ids);
+        assertThat(ids).containsExactly(0, 1, 2, GroupTable.ABSENT);
+
+        table.insertRows(batch.columns(), rows, 4, ids);
+        assertThat(ids).containsExactly(0, 1, 2, 3);
+    }
+}

@@ -1,0 +1,197 @@
+package org.skyshard.executor.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.aggregate.OperatorHarness;
+import org.skyshard.executor.aggregate.RandomRows;
+import org.skyshard.executor.aggregate.ReferenceAggregates;
+import org.skyshard.plan.Literal;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.SortKey;
+import org.skyshard.plan.ValueType;
+import org.skyshard.plan.Window;
+import org.skyshard.plan.WindowCall;
+
+class WindowOperatorsTest {
+    private static final List<DataType> TYPES = Stream.concat(RandomRows.TYPES.stream(), Stream.of(DataType.INTEGER))
+            .toList();
+    private static final int UNIQUE_COLUMN = RandomRows.TYPES.size();
+
+    @TempDir
+    Path spillDirectory;
+
+    static IntStream provideSeeds() {
+        return IntStream.range(0, Integer.getInteger("skyshard.seedCount", 80));
+    }
+
+    @ParameterizedTest
+    @MethodSource("provideSeeds")
+    void matchesReference(int seed) {
+        Random random = new Random(seed * 7919L);
+        List<List<Object>> rows = createRows(random, random.nextInt(70));
+        Window window = createWindow(random);
+        OperatorHarness harness = new OperatorHarness(spillDirectory, 1L << 30, random);
+
+        List<List<Object>> output = runWindow(harness, window, rows, -1);
+
+        assertThat(output.stream().map(row -> row.subList(0, TYPES.size()))).containsExactlyInAnyOrderElementsOf(rows);
+        Map<List<Object>, List<List<Object>>> partitions = new HashMap<>();
+        for (List<Object> row : output) {
+            List<Object> key = ReferenceAggregates.projectRow(row, window.getPartitionColumnsList());
+            partitions.computeIfAbsent(key, _ -> new ArrayList<>()).add(row);
+        }
+        for (List<List<Object>> partition : partitions.values()) {
+            partition.sort((left, right) -> ReferenceWindow.compareRows(window.getOrderKeysList(), left, right));
+            ReferenceWindow reference = new ReferenceWindow(partition, window.getOrderKeysList());
+            for (int index = 0; index < partition.size(); index++) {
+                for (int call = 0; call < window.getCallsCount(); call++) {
+                    reference.assertResult(
+                            window.getCalls(call), index, partition.get(index).get(TYPES.size() + call));
+                }
+            }
+        }
+        assertClusteredOutput(harness, window, rows, output);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void givesIdenticalResultsForManyBatchesInLimitedMemory(int seed) {
+        Random random = new Random(seed * 7919L);
+        List<List<Object>> rows = createRows(random, 12_000);
+        Window.Builder builder = createWindow(random).toBuilder();
+        // The frames of percentiles and DISTINCT take quadratic time.
+        List<WindowCall> calls = builder.getCallsList().stream()
+                .filter(call -> !call.getAggregate().getDistinct())
+                .filter(call -> !call.getAggregate().getFunction().name().startsWith("PERCENTILE"))
+                .toList();
+        Window window = builder.clearCalls().addAllCalls(calls).build();
+        OperatorHarness unlimited = new OperatorHarness(spillDirectory, 1L << 30, random);
+        OperatorHarness limited = new OperatorHarness(spillDirectory, 400_000, random);
+
+        List<List<Object>> expected = runWindow(unlimited, window, rows, -1);
+
+        assertThat(runWindow(limited, window, rows, -1)).isEqualTo(expected);
+        assertThat(limited.getSpillFileCount()).isPositive();
+        assertClusteredOutput(unlimited, window, rows, expected);
+    }
+
+    private static void assertClusteredOutput(
+            OperatorHarness harness, Window window, List<List<Object>> rows, List<List<Object>> expected) {
+        if (window.getPartitionColumnsList().contains(RandomRows.CLUSTER)) {
+            Window clustered =
+                    window.toBuilder().setClusteredColumn(RandomRows.CLUSTER).build();
+            assertThat(runWindow(harness, clustered, rows, RandomRows.CLUSTER)).isEqualTo(expected);
+            assertThat(runWindow(harness, clustered, rows, -1)).isEqualTo(expected);
+        }
+    }
+
+    /** Returns the output in the order of the unique column. */
+    private static List<List<Object>> runWindow(
+            OperatorHarness harness, Window window, List<List<Object>> rows, int runColumn) {
+        PlanNode input = OperatorHarness.createInput(TYPES);
+        PlanNode.Builder node = input.toBuilder().addInputs(input).setWindow(window);
+        for (WindowCall call : window.getCallsList()) {
+            node.addOutputTypes(
+                    switch (call.getKind()) {
+                        case AGGREGATE -> call.getAggregate().getResultType();
+                        case ROW_NUMBER, RANK, DENSE_RANK, NTILE -> ValueType.BIGINT;
+                        case PERCENT_RANK, CUME_DIST -> ValueType.DOUBLE;
+                        default -> input.getOutputTypes(call.getArgumentColumns(0));
+                    });
+        }
+        return OperatorHarness.toRows(harness.createOutput(node.build(), rows, runColumn)).stream()
+                .sorted(Comparator.comparing(row -> (Integer) row.get(UNIQUE_COLUMN)))
+                .toList();
+    }
+
+    private static List<List<Object>> createRows(Random random, int rowCount) {
+        List<Integer> uniqueValues =
+                new ArrayList<>(IntStream.range(0, rowCount).boxed().toList());
+        if (random.nextInt(4) != 0) {
+            Collections.shuffle(uniqueValues, random);
+        }
+        List<List<Object>> rows = new ArrayList<>();
+        for (List<Object> row : RandomRows.createRows(random, rowCount)) {
+            rows.add(Stream.concat(row.stream(), Stream.of(uniqueValues.get(rows.size())))
+                    .toList());
+        }
+        return rows;
+    }
+
+    private static Window createWindow(Random random) {
+        Window.Builder window = Window.newBuilder();
+        if (random.nextInt(3) != 0) {
+            window.addPartitionColumns(RandomRows.CLUSTER);
+        }
+        if (random.nextInt(3) == 0) {
+            window.addPartitionColumns(random.nextBoolean() ? RandomRows.TEXT : RandomRows.COARSE_DOUBLE);
+        }
+        List<Integer> columns = List.of(
+                        List.<Integer>of(),
+                        List.of(RandomRows.SMALL_INTEGER),
+                        List.of(RandomRows.COARSE_DOUBLE),
+                        List.of(UNIQUE_COLUMN),
+                        List.of(RandomRows.TEXT, RandomRows.FLAG),
+                        List.of(RandomRows.DECIMAL, UNIQUE_COLUMN),
+                        List.of(RandomRows.FIRST_DOUBLE, UNIQUE_COLUMN))
+                .get(random.nextInt(7));
+        for (int column : columns) {
+            window.addOrderKeys(SortKey.newBuilder()
+                    .setColumn(column)
+                    .setDescending(random.nextBoolean())
+                    .setNullsFirst(random.nextBoolean()));
+        }
+        for (int index = 0; index < 8; index++) {
+            window.addCalls(createCall(random, columns));
+        }
+        return window.build();
+    }
+
+    /** Without a total order, only calls whose results do not depend on the order of peers. */
+    private static WindowCall createCall(Random random, List<Integer> orderColumns) {
+        boolean totalOrder = orderColumns.contains(UNIQUE_COLUMN);
+        int kind = totalOrder ? random.nextInt(WindowCall.Kind.NTH_VALUE_VALUE + 1) : random.nextInt(2, 6);
+        WindowCall.Builder call = WindowCall.newBuilder()
+                .setKindValue(random.nextInt(3) == 0 ? WindowCall.Kind.AGGREGATE_VALUE : kind)
+                .setIgnoreNulls(random.nextBoolean())
+                .setExclusionValue(random.nextBoolean() ? 0 : random.nextInt(4))
+                .setFrameUnitValue(totalOrder ? random.nextInt(3) : 2 * random.nextInt(2));
+        boolean shifted = call.getKind() == WindowCall.Kind.LAG || call.getKind() == WindowCall.Kind.LEAD;
+        call.setConstant(random.nextInt(shifted ? 0 : 1, 5));
+        if (call.getKind() == WindowCall.Kind.AGGREGATE) {
+            call.setAggregate(RandomRows.createCall(random));
+        } else if (shifted && random.nextBoolean()) {
+            call.addArgumentColumns(RandomRows.FIRST_DOUBLE).addArgumentColumns(RandomRows.COARSE_DOUBLE);
+        } else {
+            call.addArgumentColumns(random.nextInt(TYPES.size()));
+        }
+        boolean offsetsAllowed = call.getFrameUnit() != WindowCall.FrameUnit.RANGE || orderColumns.size() == 1;
+        int start = offsetsAllowed ? random.nextInt(4) : 2 * random.nextInt(2);
+        int end = offsetsAllowed ? random.nextInt(Math.max(1, start), 5) : 2 + 2 * random.nextInt(2);
+        return call.setStart(createBound(random, start))
+                .setEnd(createBound(random, end))
+                .build();
+    }
+
+    private static WindowCall.Bound createBound(Random random, int kind) {
+        return WindowCall.Bound.newBuilder()
+                .setKindValue(kind)
+                .setOffset(Literal.newBuilder().setLongValue(random.nextInt(6)))
+                .build();
+    }
+}
