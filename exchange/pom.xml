@@ -29,11 +29,6 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>${project.basedir}/../plan/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
       </plugin>
     </plugins>
   </build>

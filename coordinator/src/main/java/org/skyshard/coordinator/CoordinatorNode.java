@@ -1,0 +1,96 @@
+package org.skyshard.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.Settings;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.job.JobManager;
+import org.skyshard.coordinator.node.ClusterClock;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.node.PeriodicTask;
+import org.skyshard.coordinator.query.AdmissionQueue;
+import org.skyshard.coordinator.query.AttachedTables;
+import org.skyshard.coordinator.query.PartialLeases;
+import org.skyshard.coordinator.query.QueryPreparer;
+import org.skyshard.coordinator.query.QueryRunner;
+import org.skyshard.coordinator.query.SynchronousQueries;
+import org.skyshard.exchange.partial.QueryScopes;
+import org.skyshard.exchange.task.TaskExecutor;
+import org.skyshard.exchange.task.TaskService;
+
+/** Assembles a coordinator's services. */
+public final class CoordinatorNode implements AutoCloseable {
+    private final NodeRuntime runtime;
+    private final TaskExecutor localExecutor;
+    private final QueryPreparer preparer;
+    private final SynchronousQueries queries;
+    private final JobManager jobs;
+    private final List<PeriodicTask> periodicTasks;
+
+    public CoordinatorNode(NodeRuntime runtime) {
+        this.runtime = runtime;
+        NodeHealth health = new NodeHealth(runtime);
+        ClusterClock clock = new ClusterClock(runtime, health);
+        PartialLeases leases = new PartialLeases(health);
+        AttachedTables attachedTables = new AttachedTables();
+        AdmissionQueue admission = createAdmissionQueue(runtime);
+        this.localExecutor = new TaskExecutor(runtime, attachedTables, (_, _) -> {
+            throw new IllegalStateException("a coordinator holds no chunks");
+        });
+        this.preparer = new QueryPreparer(runtime);
+        QueryRunner runner = new QueryRunner(runtime, health, localExecutor, attachedTables, leases, admission);
+        this.queries = new SynchronousQueries(runtime, preparer, runner, leases, localExecutor.getFetcher());
+        this.jobs = new JobManager(runtime, clock, preparer, runner, leases, localExecutor.getFetcher());
+        this.periodicTasks = List.of(
+                new PeriodicTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
+                new PeriodicTask("lease renewal", QueryScopes.LEASE_DURATION.dividedBy(8), leases::renewAll),
+                new PeriodicTask("admission", Duration.ofSeconds(1), admission::admitScans));
+    }
+
+    /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */
+    private static AdmissionQueue createAdmissionQueue(NodeRuntime runtime) {
+        Settings settings = runtime.getConfiguration().settings();
+        int clusterSlotCount = settings.getInt("admission.scan_slots", 360);
+        AdmissionQueue admission = new AdmissionQueue(
+                () -> Math.max(
+                        1,
+                        clusterSlotCount
+                                / Math.max(
+                                        1,
+                                        runtime.getMembership()
+                                                .getCoordinators()
+                                                .size())),
+                settings.getInt("admission.user_scan_slots", Integer.MAX_VALUE));
+        runtime.getCounters().registerGauge("running_scans", admission::getRunningCount);
+        runtime.getCounters().registerGauge("queued_scans", admission::getWaitingCount);
+        return admission;
+    }
+
+    public void start() {
+        runtime.addService(new TaskService(localExecutor));
+        preparer.warmUp();
+        periodicTasks.forEach(PeriodicTask::start);
+        jobs.start();
+    }
+
+    public NodeRuntime getRuntime() {
+        return runtime;
+    }
+
+    public QueryService getQueryService() {
+        return queries;
+    }
+
+    public JobService getJobService() {
+        return jobs;
+    }
+
+    @Override
+    public void close() {
+        jobs.close();
+        periodicTasks.forEach(PeriodicTask::close);
+        localExecutor.close();
+    }
+}

@@ -1,0 +1,140 @@
+package org.skyshard.coordinator.job;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+
+/** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
+final class JobFiles {
+    private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
+
+    private final ReplicatedFiles files;
+    private final int replicaCount;
+
+    JobFiles(ReplicatedFiles files, int replicaCount) {
+        this.files = files;
+        this.replicaCount = replicaCount;
+    }
+
+    static String getDirectory(String jobId) {
+        return "jobs/" + jobId;
+    }
+
+    /** {@code kind} is a subdirectory, such as the results of one epoch. */
+    static String createName(String jobId, String kind) {
+        return getDirectory(jobId) + "/" + kind + "/" + UUID.randomUUID();
+    }
+
+    ReplicatedFiles getReplicatedFiles() {
+        return files;
+    }
+
+    int getReplicaCount() {
+        return replicaCount;
+    }
+
+    FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {
+        return files.writeFile(createName(jobId, kind), message.toByteArray(), replicaCount)
+                .toMessage();
+    }
+
+    <T> T readMessage(FileReferenceMessage file, Parser<T> parser) {
+        return parseMessage(files.readFile(FileReference.fromMessage(file)), parser);
+    }
+
+    Payload writePayload(String jobId, MessageLite message) {
+        return message.getSerializedSize() <= MAXIMUM_INLINE_BYTES
+                ? Payload.newBuilder().setInline(message.toByteString()).build()
+                : Payload.newBuilder()
+                        .setFile(writeMessage(jobId, "payload", message))
+                        .build();
+    }
+
+    JobRequest readRequest(JobRecord record) {
+        return readPayload(record.getRequest(), JobRequest.parser());
+    }
+
+    JobResult readResult(JobRecord record) {
+        return readPayload(record.getResult(), JobResult.parser());
+    }
+
+    private <T> T readPayload(Payload payload, Parser<T> parser) {
+        return payload.hasFile()
+                ? readMessage(payload.getFile(), parser)
+                : parseMessage(payload.getInline().toByteArray(), parser);
+    }
+
+    void deleteFile(FileReferenceMessage file) {
+        files.deleteByPrefix(file.getName(), file.getHolderIdsList());
+    }
+
+    /** Returns the files that a record refers to, other than its checkpoint. */
+    List<FileReferenceMessage> listFiles(JobRecord record) {
+        List<FileReferenceMessage> references =
+                new ArrayList<>(readRequest(record).getUploadsList());
+        references.addAll(readResult(record).getPartsList());
+        List.of(record.getRequest(), record.getResult()).stream()
+                .filter(Payload::hasFile)
+                .forEach(payload -> references.add(payload.getFile()));
+        return references;
+    }
+
+    /** Restores the replicas of a record's request and result, and returns the record with the new references. */
+    JobRecord repairFiles(JobRecord record) {
+        JobRequest request = readRequest(record);
+        JobResult result = readResult(record);
+        JobRequest repairedRequest = request.toBuilder()
+                .clearUploads()
+                .addAllUploads(
+                        request.getUploadsList().stream().map(this::repairFile).toList())
+                .build();
+        JobResult repairedResult = result.toBuilder()
+                .clearParts()
+                .addAllParts(
+                        result.getPartsList().stream().map(this::repairFile).toList())
+                .build();
+        JobRecord.Builder repaired = record.toBuilder()
+                .setRequest(
+                        repairedRequest.equals(request)
+                                ? repairPayload(record.getRequest())
+                                : writePayload(record.getId(), repairedRequest));
+        if (record.hasResult()) {
+            repaired.setResult(
+                    repairedResult.equals(result)
+                            ? repairPayload(record.getResult())
+                            : writePayload(record.getId(), repairedResult));
+        }
+        return repaired.build();
+    }
+
+    private Payload repairPayload(Payload payload) {
+        return payload.hasFile()
+                ? Payload.newBuilder().setFile(repairFile(payload.getFile())).build()
+                : payload;
+    }
+
+    private FileReferenceMessage repairFile(FileReferenceMessage file) {
+        return files.repairFile(FileReference.fromMessage(file), replicaCount).toMessage();
+    }
+
+    private static <T> T parseMessage(byte[] bytes, Parser<T> parser) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "a job's stored message is malformed: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+package org.skyshard.coordinator.job;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.protocol.ProgressReport;
+import org.skyshard.coordinator.protocol.StoredTable;
+import org.skyshard.coordinator.query.AdmissionQueue;
+import org.skyshard.coordinator.query.ExecutionObserver;
+import org.skyshard.coordinator.query.PreparedQuery;
+import org.skyshard.coordinator.query.QueryOutput;
+import org.skyshard.coordinator.query.QueryPreparer.EarlierRelease;
+import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.QueryKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one job in one epoch, on its own thread, until the job is final or has another owner. A failure of the cluster
+ * is retried from the last checkpoint; only a lasting one fails the job.
+ */
+final class JobRun implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAXIMUM_RETRY_DURATION = Duration.ofMinutes(5);
+    private static final int MAXIMUM_CRASH_COUNT = 8;
+
+    private final JobContext context;
+    private final JobLease lease;
+    /** Until then, workers that are missing may still be starting with this coordinator. */
+    private final long startupDeadlineNanos;
+
+    private volatile AdmissionQueue.@Nullable Ticket ticket;
+    private volatile ExecutionProgress progress = ExecutionProgress.NONE;
+    private volatile long remainingMillis;
+
+    JobRun(JobContext context, JobRecord record, long startupDeadlineNanos) {
+        this.context = context;
+        this.lease = new JobLease(
+                context.store(),
+                QueryKey.newBuilder()
+                        .setId(record.getId())
+                        .setEpoch(record.getEpoch())
+                        .build());
+        this.startupDeadlineNanos = startupDeadlineNanos;
+    }
+
+    JobLease getLease() {
+        return lease;
+    }
+
+    @Override
+    public void run() {
+        try {
+            runAttempts();
+        } catch (InterruptedException | JobLease.LostException e) {
+            LOG.debug(
+                    "job {} stopped in epoch {}",
+                    lease.key().getId(),
+                    lease.key().getEpoch());
+        } catch (SkyshardException e) {
+            // The supervisor starts the job again if it is still active here.
+            LOG.warn("job {} was interrupted: {}", lease.key().getId(), e.getMessage());
+        } finally {
+            Thread.interrupted();
+            endLeases();
+        }
+    }
+
+    private void runAttempts() throws InterruptedException {
+        long retryDeadlineNanos = 0;
+        for (int attempt = 0; ; attempt++) {
+            long acceptedCount = progress.acceptedUnitCount();
+            SkyshardException failure;
+            try {
+                runAttempt();
+                return;
+            } catch (RuntimeException | Error e) {
+                failure = SkyshardException.classify(e);
+            }
+            if (failure.getCode() == ErrorCode.CANCELLED) {
+                throw new JobLease.LostException(lease.key());
+            }
+            if (attempt == 0
+                    || progress.acceptedUnitCount() > acceptedCount
+                    || !context.runtime().getMembership().isConnected()) {
+                retryDeadlineNanos = System.nanoTime() + MAXIMUM_RETRY_DURATION.toNanos();
+            }
+            boolean retry = failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE
+                    ? System.nanoTime() - startupDeadlineNanos < 0
+                            || !context.runtime().getMembership().isConnected()
+                    : failure.getCode().isRetryable() && System.nanoTime() - retryDeadlineNanos < 0;
+            if (!retry) {
+                handOverOrFail(failure);
+                return;
+            }
+            LOG.info("job {} will be retried: {}", lease.key().getId(), failure.getMessage());
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private void runAttempt() throws InterruptedException {
+        JobRecord record = lease.updateRecord(_ -> {});
+        String id = record.getId();
+        if (record.getCrashCount() >= MAXIMUM_CRASH_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
+        }
+        EarlierRelease earlierRelease = record.getManifestHash().isEmpty()
+                ? null
+                : new EarlierRelease(record.getRelease(), record.getManifestHash());
+        try (PreparedQuery query = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
+            Checkpointer checkpointer = new Checkpointer(context.files(), lease, query.plan());
+            Observer observer = new Observer(query, checkpointer);
+            context.runner().runQuery(lease.key(), query, checkpointer.readSnapshot(record), observer);
+        }
+    }
+
+    private QueryRequest readRequest(JobRecord record) {
+        JobRequest request = context.files().readRequest(record);
+        Map<String, String> parameters = request.getParametersMap();
+        String rowLimit = parameters.get("MAXREC");
+        return new QueryRequest(
+                record.getUser(),
+                parameters.getOrDefault("QUERY", ""),
+                rowLimit == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(rowLimit.strip())),
+                request.getUploadsList().stream()
+                        .map(file -> StoredTables.decodeTable(context.files().readMessage(file, StoredTable.parser())))
+                        .toList());
+    }
+
+    /** If registered workers are unreachable from here, this coordinator may be the isolated one: another tries once. */
+    private void handOverOrFail(SkyshardException failure) {
+        List<NodeInfo> others = context.runtime().getMembership().getCoordinators().stream()
+                .filter(node ->
+                        !node.id().equals(context.runtime().getLocalNode().id()))
+                .toList();
+        boolean possiblyIsolated =
+                (failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE || failure.getCode() == ErrorCode.UNAVAILABLE)
+                        && context.runner().hasUnreachableWorkers();
+        if (failure.getCode() == ErrorCode.INTERNAL) {
+            LOG.error("job {} failed", lease.key().getId(), failure);
+        }
+        if (possiblyIsolated && lease.updateRecord(_ -> {}).getHandoverCount() < others.size()) {
+            lease.updateRecord(record -> record.setOwner(
+                            JobContext.getOwnerName(others.get(record.getHandoverCount() % others.size())))
+                    .setEpoch(record.getEpoch() + 1)
+                    .setHandoverCount(record.getHandoverCount() + 1));
+        } else {
+            finishJob(record -> record.setPhase(JobRecord.Phase.ERROR).setError(Failures.toMessage(failure)));
+        }
+    }
+
+    private void finishJob(Consumer<JobRecord.Builder> outcome) {
+        lease.updateRecord(record ->
+                outcome.accept(record.setEndTime(context.clock().getMillis()).putAllCounters(progress.counters())));
+    }
+
+    /** Frees the partial files and the checkpoint of a final job; those of an active one pass to its next owner. */
+    private void endLeases() {
+        try {
+            JobRecord record = context.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
+            if (!JobStore.isActive(record)) {
+                context.leases().release(lease.key());
+                if (record.hasCheckpoint()) {
+                    context.files().deleteFile(record.getCheckpoint());
+                }
+            }
+        } catch (SkyshardException e) {
+            LOG.debug(
+                    "the partial files of job {} are left to expire: {}",
+                    lease.key().getId(),
+                    e.getMessage());
+        }
+        context.leases().abandon(lease.key());
+    }
+
+    ProgressReport createProgressReport() {
+        ExecutionProgress current = progress;
+        AdmissionQueue.Ticket currentTicket = ticket;
+        return ProgressReport.newBuilder()
+                .setQueuePosition(currentTicket == null ? 0 : currentTicket.getPosition())
+                .setCompletedUnitCount(current.acceptedUnitCount())
+                .setPlannedUnitCount(current.plannedUnitCount())
+                .setRemainingMillis(remainingMillis)
+                .setCompletedChunks(UnitSets.encode(current.acceptedChunks()))
+                .putAllCounters(current.counters())
+                .build();
+    }
+
+    private final class Observer implements ExecutionObserver {
+        private final PreparedQuery query;
+        private final Checkpointer checkpointer;
+        private long deadlineMillis = Long.MAX_VALUE;
+        private long firstReportNanos;
+        private long firstAcceptedCount = -1;
+
+        Observer(PreparedQuery query, Checkpointer checkpointer) {
+            this.query = query;
+            this.checkpointer = checkpointer;
+        }
+
+        @Override
+        public void handleQueued(AdmissionQueue.Ticket newTicket) {
+            ticket = newTicket;
+            if (!newTicket.isAdmitted()) {
+                lease.updateRecord(this::recordRelease);
+            }
+        }
+
+        @Override
+        public void handleAdmitted() {
+            JobRecord started = lease.updateRecord(record -> {
+                recordRelease(record);
+                record.setPhase(JobRecord.Phase.EXECUTING)
+                        .setStartTime(
+                                record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
+            });
+            deadlineMillis = started.getExecutionDurationMillis() == 0
+                    ? Long.MAX_VALUE
+                    : started.getStartTime() + started.getExecutionDurationMillis();
+        }
+
+        private void recordRelease(JobRecord.Builder record) {
+            record.setRelease(query.releaseName()).setManifestHash(query.getManifestHash());
+        }
+
+        @Override
+        public void handleProgress(QueryExecution execution) {
+            ExecutionProgress current = execution.getProgress();
+            progress = current;
+            if (firstAcceptedCount < 0) {
+                firstAcceptedCount = current.acceptedUnitCount();
+                firstReportNanos = System.nanoTime();
+            } else if (current.acceptedUnitCount() > firstAcceptedCount) {
+                remainingMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstReportNanos)
+                        * (current.plannedUnitCount() - current.acceptedUnitCount())
+                        / (current.acceptedUnitCount() - firstAcceptedCount);
+            }
+            checkpointer.saveIfDue(execution, current.acceptedUnitCount());
+            if (context.clock().hasPassed(deadlineMillis)) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
+            }
+        }
+
+        @Override
+        public void handleResult(QueryOutput output, ExecutionProgress finalProgress) throws InterruptedException {
+            progress = finalProgress;
+            Payload result = context.files()
+                    .writePayload(
+                            lease.key().getId(),
+                            JobResult.newBuilder()
+                                    .addAllColumns(StoredTables.encodeColumns(output.columns()))
+                                    .addAllParts(new ResultWriter(
+                                                    context.runtime(), context.files(), context.fetcher(), lease.key())
+                                            .writeParts(output.partials()))
+                                    .setOverflow(output.overflow())
+                                    .build());
+            finishJob(record -> record.setPhase(JobRecord.Phase.COMPLETED)
+                    .setResult(result)
+                    .setRowCount(output.rowCount())
+                    .setRelease(query.releaseName())
+                    .putCounters("units", finalProgress.plannedUnitCount()));
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package org.skyshard.coordinator.job;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.JobRecord;
+
+/**
+ * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
+ * that exist exactly while a job is active: its entry in its owner's directory, and its pin on its release.
+ */
+final class JobStore {
+    static final int FORMAT_VERSION = 1;
+    static final String OWNERS_ROOT = "/job-owners";
+    private static final int MAXIMUM_ATTEMPT_COUNT = 30;
+
+    private record VersionedRecord(JobRecord record, int version) {}
+
+    private final MetadataStore metadata;
+    private final ReleaseCatalog releases;
+
+    JobStore(MetadataStore metadata, ReleaseCatalog releases) {
+        this.metadata = metadata;
+        this.releases = releases;
+    }
+
+    static boolean isActive(JobRecord record) {
+        return record.getPhase() == JobRecord.Phase.QUEUED || record.getPhase() == JobRecord.Phase.EXECUTING;
+    }
+
+    static SkyshardException createNotFound(String id) {
+        return new SkyshardException(ErrorCode.NOT_FOUND, "there is no job " + id);
+    }
+
+    /** Returns once a quorum has the record. */
+    void createRecord(JobRecord record) {
+        List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record);
+        operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
+        for (int attempt = 1; ; attempt++) {
+            try {
+                metadata.commit(operations);
+                return;
+            } catch (UnknownCommitOutcomeException | CommitConflictException e) {
+                metadata.awaitWriteBarrier();
+                if (findRecord(record.getId()).isPresent()) {
+                    return;
+                }
+                if (attempt == MAXIMUM_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** May miss the latest changes made through other coordinators. Includes tombstones. */
+    Optional<JobRecord> findRecord(String id) {
+        return findVersionedRecord(id).map(VersionedRecord::record);
+    }
+
+    /** Returns the record with every change that was acknowledged before this call. */
+    JobRecord getCurrentRecord(String id) {
+        metadata.awaitWriteBarrier();
+        return findRecord(id).filter(record -> !record.getDeleted()).orElseThrow(() -> createNotFound(id));
+    }
+
+    /**
+     * Applies a change atomically and returns the new record. The change may run several times, each time on the latest
+     * record, and throws to refuse. If this method throws UNAVAILABLE, the change may have been applied.
+     */
+    JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change) {
+        long writeId = ThreadLocalRandom.current().nextLong();
+        for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
+            VersionedRecord current = findVersionedRecord(id).orElseThrow(() -> createNotFound(id));
+            if (current.record().getWriteId() == writeId) {
+                return current.record();
+            }
+            JobRecord.Builder builder = current.record().toBuilder();
+            change.accept(builder);
+            if (builder.build().equals(current.record())) {
+                return current.record();
+            }
+            JobRecord updated = builder.setWriteId(writeId).build();
+            List<MetadataOperation> operations = getDerivedOperations(current.record(), updated);
+            operations.add(
+                    new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
+            try {
+                metadata.commit(operations);
+                return updated;
+            } catch (UnknownCommitOutcomeException | CommitConflictException e) {
+                metadata.awaitWriteBarrier();
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE, "job " + id + " could not be updated in " + MAXIMUM_ATTEMPT_COUNT + " attempts");
+    }
+
+    /** Removes an entry without children, unless somebody else already has. */
+    void deletePath(String path) {
+        try {
+            metadata.commit(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
+        } catch (CommitConflictException _) {
+            // The entry is gone, or has gained a child and is in use again.
+        }
+    }
+
+    List<String> listOwners() {
+        return metadata.listChildren(OWNERS_ROOT);
+    }
+
+    List<String> listOwnedJobs(String owner) {
+        return metadata.listChildren(getOwnerPath(owner));
+    }
+
+    static String getOwnerPath(String owner) {
+        return OWNERS_ROOT + "/" + owner;
+    }
+
+    /** Returns the paths of a directory's children, newest first. */
+    List<String> listPaths(String directory) {
+        return metadata.listChildren(directory).reversed().stream()
+                .map(name -> directory + "/" + name)
+                .toList();
+    }
+
+    private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after) {
+        List<MetadataOperation> operations = new ArrayList<>();
+        String id = after.getId();
+        String ownerBefore = isActive(before) ? before.getOwner() : "";
+        String ownerAfter = isActive(after) ? after.getOwner() : "";
+        if (!ownerBefore.equals(ownerAfter)) {
+            if (!ownerBefore.isEmpty()) {
+                operations.add(new MetadataOperation.Delete(
+                        getOwnerPath(ownerBefore) + "/" + id, MetadataOperation.ANY_VERSION));
+            }
+            if (!ownerAfter.isEmpty()) {
+                operations.add(new MetadataOperation.Create(getOwnerPath(ownerAfter) + "/" + id, new byte[0]));
+            }
+        }
+        boolean pinnedBefore = isActive(before) && !before.getManifestHash().isEmpty();
+        boolean pinnedAfter = isActive(after) && !after.getManifestHash().isEmpty();
+        if (pinnedAfter && !pinnedBefore) {
+            operations.addAll(releases.createPinOperations(after.getManifestHash(), id));
+        } else if (pinnedBefore && !pinnedAfter) {
+            operations.addAll(releases.createUnpinOperations(before.getManifestHash(), id));
+        }
+        return operations;
+    }
+
+    private Optional<VersionedRecord> findVersionedRecord(String id) {
+        if (!JobIds.isValid(id)) {
+            return Optional.empty();
+        }
+        return metadata.getValue(JobIds.getRecordPath(id))
+                .map(value -> new VersionedRecord(parseRecord(id, value.data()), value.version()));
+    }
+
+    private static JobRecord parseRecord(String id, byte[] data) {
+        try {
+            JobRecord record = JobRecord.parseFrom(data);
+            if (record.getFormatVersion() != FORMAT_VERSION) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        "job " + id + " has format version " + record.getFormatVersion() + ", expected "
+                                + FORMAT_VERSION);
+            }
+            return record;
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "the record of job " + id + " is malformed", e);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package org.skyshard.coordinator.job;
+
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.coordinator.node.PeriodicTask;
+import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.ProgressReport;
+import org.skyshard.coordinator.protocol.ProgressRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the jobs that run on this coordinator equal to those that the metadata store assigns to it, and takes over its
+ * share of the jobs of coordinators that are gone. Starting, aborting and handing over all work by changing a record.
+ */
+final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplBase implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JobSupervisor.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration STARTUP_GRACE = Duration.ofSeconds(45);
+
+    private record RunningJob(JobRun run, Thread thread) {}
+
+    private final JobContext context;
+    private final String owner;
+    private final long startupDeadlineNanos = System.nanoTime() + STARTUP_GRACE.toNanos();
+    private final Map<String, RunningJob> runningJobs = new ConcurrentHashMap<>();
+    private final PeriodicTask reconciliation = new PeriodicTask("job reconciliation", INTERVAL, this::reconcileJobs);
+    private final PeriodicTask takeover = new PeriodicTask("job takeover", INTERVAL, this::takeOverJobs);
+    private List<Subscription> subscriptions = List.of();
+
+    JobSupervisor(JobContext context) {
+        this.context = context;
+        this.owner = context.getLocalOwnerName();
+    }
+
+    void start() {
+        subscriptions = List.of(
+                context.runtime()
+                        .getMetadataStore()
+                        .watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
+                context.runtime().getMembership().addListener(takeover::requestRun));
+        reconciliation.start();
+        takeover.start();
+    }
+
+    int getRunningCount() {
+        return runningJobs.size();
+    }
+
+    /** Runs a job that has just become active here, without waiting for the watch. */
+    void startJob(JobRecord record) {
+        runningJobs.computeIfAbsent(record.getId(), id -> {
+            // Only a job from before this process started can have workers that are still starting.
+            JobRun run = new JobRun(context, record, record.getEpoch() > 1 ? startupDeadlineNanos : System.nanoTime());
+            return new RunningJob(run, Thread.ofVirtual().name("job-" + id).start(() -> {
+                try {
+                    run.run();
+                } finally {
+                    runningJobs.remove(id);
+                }
+            }));
+        });
+    }
+
+    private void reconcileJobs() {
+        Map<String, RunningJob> running = Map.copyOf(runningJobs);
+        Set<String> ownedIds = new HashSet<>(context.store().listOwnedJobs(owner));
+        for (String id : ownedIds) {
+            if (!running.containsKey(id)) {
+                context.store()
+                        .findRecord(id)
+                        .filter(record ->
+                                JobStore.isActive(record) && record.getOwner().equals(owner))
+                        .ifPresent(this::startJob);
+            }
+        }
+        running.forEach((id, job) -> {
+            // A job that ended by itself is left to clean up.
+            if (!ownedIds.contains(id)
+                    && context.store()
+                            .findRecord(id)
+                            .filter(record -> record.getEpoch()
+                                            == job.run().getLease().key().getEpoch()
+                                    && record.getPhase() != JobRecord.Phase.ABORTED
+                                    && !record.getDeleted()
+                                    && record.getOwner().equals(owner))
+                            .isEmpty()) {
+                job.thread().interrupt();
+            }
+        });
+    }
+
+    private void takeOverJobs() {
+        List<String> liveOwners = listLiveOwners();
+        int localIndex = liveOwners.indexOf(owner);
+        if (localIndex < 0 || !context.runtime().getMembership().isConnected()) {
+            return;
+        }
+        for (String formerOwner : context.store().listOwners()) {
+            if (listLiveOwners().contains(formerOwner)) {
+                continue;
+            }
+            List<String> ids = context.store().listOwnedJobs(formerOwner);
+            ids.stream()
+                    .filter(id -> Math.floorMod(id.hashCode(), liveOwners.size()) == localIndex)
+                    .forEach(id -> takeOverJob(id, formerOwner));
+            if (ids.isEmpty()) {
+                context.store().deletePath(JobStore.getOwnerPath(formerOwner));
+            }
+        }
+    }
+
+    private List<String> listLiveOwners() {
+        return context.runtime().getMembership().getCoordinators().stream()
+                .map(JobContext::getOwnerName)
+                .toList();
+    }
+
+    private void takeOverJob(String id, String formerOwner) {
+        JobRecord updated = JobLease.takeOver(context.store(), id, formerOwner, owner);
+        if (JobStore.isActive(updated) && updated.getOwner().equals(owner)) {
+            LOG.info("took over job {} from {} in epoch {}", id, formerOwner, updated.getEpoch());
+            context.runtime().getCounters().getCounter("resumed_jobs").increment();
+            startJob(updated);
+        }
+    }
+
+    ProgressReport createProgressReport(String id) {
+        return Optional.ofNullable(runningJobs.get(id))
+                .map(job -> job.run().createProgressReport())
+                .orElse(ProgressReport.getDefaultInstance());
+    }
+
+    @Override
+    public void getProgress(ProgressRequest request, StreamObserver<ProgressReport> observer) {
+        RpcErrors.sendResponse(observer, () -> createProgressReport(request.getJobId()));
+    }
+
+    @Override
+    public void close() {
+        subscriptions.forEach(Subscription::close);
+        reconciliation.close();
+        takeover.close();
+        runningJobs.values().forEach(job -> job.thread().interrupt());
+    }
+}

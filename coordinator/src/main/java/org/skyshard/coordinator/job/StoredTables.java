@@ -1,0 +1,86 @@
+package org.skyshard.coordinator.job;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.coordinator.protocol.StoredColumn;
+import org.skyshard.coordinator.protocol.StoredTable;
+import org.skyshard.exchange.partial.FrameCodec;
+
+/** Converts uploads and result columns to and from their stored form. */
+final class StoredTables {
+    private StoredTables() {}
+
+    static List<StoredColumn> encodeColumns(List<ColumnSchema> columns) {
+        return columns.stream()
+                .map(column -> StoredColumn.newBuilder()
+                        .setName(column.name())
+                        .setType(column.type().name())
+                        .setUnit(column.unit())
+                        .setUcd(column.ucd())
+                        .setDescription(column.description())
+                        .build())
+                .toList();
+    }
+
+    static List<ColumnSchema> decodeColumns(List<StoredColumn> columns) {
+        return columns.stream()
+                .map(column -> new ColumnSchema(
+                        column.getName(),
+                        DataType.valueOf(column.getType()),
+                        column.getUnit(),
+                        column.getUcd(),
+                        column.getDescription()))
+                .toList();
+    }
+
+    static StoredTable encodeTable(AttachedTable table) {
+        StoredTable.Builder stored = StoredTable.newBuilder()
+                .setName(table.schema().name())
+                .addAllColumns(encodeColumns(table.schema().columns()));
+        for (ColumnStatistics statistics : table.schema().statistics()) {
+            stored.addStatisticsBuilder()
+                    .setNullCount(statistics.nullCount())
+                    .setMinimum(statistics.minimum())
+                    .setMaximum(statistics.maximum())
+                    .setDistinctCount(statistics.distinctCount())
+                    .setByteCount(statistics.byteCount());
+        }
+        table.batches().forEach(batch -> stored.addFrames(ByteString.copyFrom(FrameCodec.encodeFrame(batch))));
+        return stored.build();
+    }
+
+    static AttachedTable decodeTable(StoredTable stored) {
+        List<Batch> batches = stored.getFramesList().stream()
+                .map(frame -> Objects.requireNonNull(FrameCodec.readFrame(frame.newInput())))
+                .toList();
+        List<ColumnStatistics> statistics = stored.getStatisticsList().stream()
+                .map(column -> new ColumnStatistics(
+                        column.getNullCount(),
+                        column.getMinimum(),
+                        column.getMaximum(),
+                        column.getDistinctCount(),
+                        column.getByteCount()))
+                .toList();
+        return new AttachedTable(
+                new TableSchema(
+                        stored.getName(),
+                        TableKind.ATTACHED,
+                        "",
+                        decodeColumns(stored.getColumnsList()),
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        "",
+                        batches.stream().mapToLong(Batch::rowCount).sum(),
+                        statistics),
+                batches);
+    }
+}

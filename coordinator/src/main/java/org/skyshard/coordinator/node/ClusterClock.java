@@ -1,0 +1,72 @@
+package org.skyshard.coordinator.node;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.protocol.LeaseRequest;
+
+/** Calendar time as the median of the clocks of several failure domains, so that one wrong clock expires no job. */
+public final class ClusterClock {
+    private static final int CLOCK_COUNT = 5;
+
+    private final NodeRuntime runtime;
+    private final NodeHealth health;
+    /** Calendar time minus the monotonic clock, in milliseconds. */
+    private volatile long offsetMillis = System.currentTimeMillis() - getMonotonicMillis();
+
+    private volatile boolean confirmed;
+
+    public ClusterClock(NodeRuntime runtime, NodeHealth health) {
+        this.runtime = runtime;
+        this.health = health;
+    }
+
+    public long getMillis() {
+        return getMonotonicMillis() + offsetMillis;
+    }
+
+    /** Returns true if the time has certainly passed: false until another node's clock has been compared. */
+    public boolean hasPassed(long millis) {
+        return confirmed && getMillis() > millis;
+    }
+
+    /** Samples the clocks. Of two middle values it takes the earlier, which expires nothing early. */
+    public void synchronize() {
+        List<NodeInfo> nodes = new ArrayList<>(runtime.getMembership().getWorkers());
+        Collections.shuffle(nodes);
+        List<Long> offsets = new ArrayList<>(List.of(System.currentTimeMillis() - getMonotonicMillis()));
+        Set<String> domains = new HashSet<>();
+        for (NodeInfo node : nodes) {
+            boolean sharesLocalClock = nodes.size() > 1
+                    && node.failureDomain().equals(runtime.getConfiguration().failureDomain())
+                    && nodes.stream().anyMatch(other -> !other.failureDomain().equals(node.failureDomain()));
+            if (offsets.size() < CLOCK_COUNT
+                    && !sharesLocalClock
+                    && health.findReachableNode(node.id()).isPresent()
+                    && domains.add(node.failureDomain())) {
+                try {
+                    offsets.add(health.callNode(node, LeaseRequest.getDefaultInstance())
+                                    .getEpochMillis()
+                            - getMonotonicMillis());
+                } catch (SkyshardException e) {
+                    health.reportFailure(node.id());
+                }
+            }
+        }
+        if (offsets.size() > 1) {
+            Collections.sort(offsets);
+            offsetMillis = offsets.get((offsets.size() - 1) / 2);
+            confirmed = true;
+        }
+    }
+
+    private static long getMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,140 @@
+package org.skyshard.coordinator.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.protocol.LeaseRequest;
+import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.exchange.protocol.TaskServiceGrpc;
+
+/**
+ * Which registered nodes this coordinator can reach. Membership alone notices a dead node only after seconds, and a
+ * partition between two nodes never. A node becomes suspect when a call fails, and stays so until it answers a probe.
+ * Thread-safe.
+ */
+public final class NodeHealth {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+    /** A suspect node receives no new work at once, but its running work and its output are given up only after this. */
+    private static final Duration LOSS_DELAY = Duration.ofSeconds(5);
+    /** Each interactive request earns one token, and a hedge costs this many. */
+    private static final int TOKENS_PER_HEDGE = 10;
+
+    private static final int MAXIMUM_TOKEN_COUNT = 500 * TOKENS_PER_HEDGE;
+
+    private record Suspicion(long incarnation, long startNanos) {}
+
+    private final NodeRuntime runtime;
+    private final String localId;
+    private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
+    private final Set<String> probedIds = ConcurrentHashMap.newKeySet();
+    private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
+
+    public NodeHealth(NodeRuntime runtime) {
+        this.runtime = runtime;
+        this.localId = runtime.getConfiguration().id();
+    }
+
+    public Optional<NodeInfo> findReachableNode(String nodeId) {
+        return findNode(nodeId).filter(node -> getSuspectNanos(node) < 0);
+    }
+
+    public List<String> getReachableWorkers() {
+        return runtime.getMembership().getWorkers().stream()
+                .filter(node -> getSuspectNanos(node) < 0)
+                .map(NodeInfo::id)
+                .toList();
+    }
+
+    /** Returns the node unless it is unregistered or has been suspect for long. */
+    public Optional<NodeInfo> findSurvivingNode(String nodeId) {
+        return findNode(nodeId).filter(node -> getSuspectNanos(node) < LOSS_DELAY.toNanos());
+    }
+
+    private Optional<NodeInfo> findNode(String nodeId) {
+        return nodeId.equals(localId)
+                ? Optional.of(runtime.getLocalNode())
+                : runtime.getMembership().findNode(nodeId);
+    }
+
+    /** Returns how long the node has been suspect, or -1. */
+    private long getSuspectNanos(NodeInfo node) {
+        Suspicion suspicion = suspicions.get(node.id());
+        return suspicion == null || suspicion.incarnation() != node.incarnation()
+                ? -1
+                : System.nanoTime() - suspicion.startNanos();
+    }
+
+    public void reportFailure(String nodeId) {
+        if (!nodeId.equals(localId)) {
+            runtime.getMembership().findNode(nodeId).ifPresent(this::suspectNode);
+            startProbing(nodeId, PROBE_INTERVAL);
+        }
+    }
+
+    /** Probes a node that is slow to answer, and returns true if the hedging budget allows asking another. */
+    public boolean reportSlowRequest(String nodeId) {
+        startProbing(nodeId, Duration.ZERO);
+        synchronized (this) {
+            boolean allowed = hedgeTokenCount >= TOKENS_PER_HEDGE;
+            hedgeTokenCount -= allowed ? TOKENS_PER_HEDGE : 0;
+            return allowed;
+        }
+    }
+
+    /** Counts an interactive request towards the hedging budget, which keeps an overload from amplifying itself. */
+    public synchronized void recordRequest() {
+        hedgeTokenCount = Math.min(MAXIMUM_TOKEN_COUNT, hedgeTokenCount + 1);
+    }
+
+    /** Sends a lease request, which may be empty, and waits briefly for the answer. */
+    public LeaseResponse callNode(NodeInfo node, LeaseRequest request) {
+        return RpcErrors.invokeCall(
+                () -> TaskServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(node, Lane.INTERACTIVE))
+                        .withDeadlineAfter(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .updateLeases(request));
+    }
+
+    private void suspectNode(NodeInfo node) {
+        suspicions.merge(
+                node.id(),
+                new Suspicion(node.incarnation(), System.nanoTime()),
+                (old, fresh) -> old.incarnation() == fresh.incarnation() ? old : fresh);
+    }
+
+    private void startProbing(String nodeId, Duration delay) {
+        if (probedIds.add(nodeId)) {
+            Thread.ofVirtual().name("probe-" + nodeId).start(() -> {
+                LockSupport.parkNanos(delay.toNanos());
+                while (!probeNode(nodeId)) {
+                    LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
+                }
+                // In this order, a failure reported meanwhile either is cleared here or starts a new probe.
+                probedIds.remove(nodeId);
+                suspicions.remove(nodeId);
+            });
+        }
+    }
+
+    /** Returns true if the node answered or is no longer registered. */
+    private boolean probeNode(String nodeId) {
+        Optional<NodeInfo> node = runtime.getMembership().findNode(nodeId);
+        try {
+            node.ifPresent(target -> callNode(target, LeaseRequest.getDefaultInstance()));
+            return true;
+        } catch (SkyshardException e) {
+            node.ifPresent(this::suspectNode);
+            return false;
+        }
+    }
+}

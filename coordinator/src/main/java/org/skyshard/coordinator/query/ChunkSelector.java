@@ -1,0 +1,143 @@
+package org.skyshard.coordinator.query;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Doubles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.SkyPolygon;
+import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.exchange.task.RowConstraints;
+import org.skyshard.plan.Region;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
+import org.skyshard.storage.ChunkPruner;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.RowConstraint;
+
+/** Finds the chunks that each scan stage needs, and estimates what it reads in them. Thread-safe. */
+final class ChunkSelector {
+    private static final double SKY_SQUARE_DEGREES = 41_253;
+    /** Above this many chunks, the estimate assumes that the chunks are of average size and are read whole. */
+    private static final int MAXIMUM_INSPECTED_CHUNK_COUNT = 256;
+
+    private final IdLocator locator;
+    private final LoadingCache<ReleaseManifest, ChunkPruner> pruners =
+            Caffeine.newBuilder().weakKeys().maximumSize(16).build(ChunkPruner::new);
+
+    ChunkSelector(IdLocator locator) {
+        this.locator = locator;
+    }
+
+    Map<Integer, StageChunks> selectChunks(PreparedQuery query) throws InterruptedException {
+        Map<Integer, StageChunks> chunksByStage = new HashMap<>();
+        for (int id = 0; id < query.plan().getStagesCount(); id++) {
+            if (query.plan().getStages(id).getKind() == Stage.Kind.CHUNKS) {
+                chunksByStage.put(
+                        id, selectChunks(query.getPinnedRelease(), query.plan().getStages(id)));
+            }
+        }
+        return chunksByStage;
+    }
+
+    private StageChunks selectChunks(PinnedRelease release, Stage stage) throws InterruptedException {
+        ReleaseManifest manifest = release.getManifest();
+        List<RowConstraint> constraints =
+                stage.getConstraintsList().stream().map(RowConstraints::convert).toList();
+        RowConstraint.Ids shortestList = null;
+        for (RowConstraint constraint : constraints) {
+            if (constraint instanceof RowConstraint.Ids ids
+                    && (shortestList == null || ids.keys().length < shortestList.keys().length)) {
+                shortestList = ids;
+            }
+        }
+        if (shortestList == null) {
+            RoaringBitmap chunks = pruners.get(manifest).findChunks(stage.getSliceTable(), constraints);
+            return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
+        }
+        Map<Integer, ChunkRows> rowsByChunk = locator.locateKeys(release, stage.getSliceTable(), shortestList.keys());
+        RoaringBitmap chunks = new RoaringBitmap();
+        rowsByChunk.keySet().forEach(chunks::add);
+        if (constraints.size() > 1) {
+            chunks.and(pruners.get(manifest).findChunks(stage.getSliceTable(), constraints));
+        }
+        return estimateCost(manifest, stage, chunks, rowsByChunk, shortestList.keys().length);
+    }
+
+    private static double estimateParentRows(ReleaseManifest manifest, Stage stage, RoaringBitmap chunks) {
+        if (chunks.getCardinality() > MAXIMUM_INSPECTED_CHUNK_COUNT) {
+            return (double) manifest.getSchema().getTable(stage.getSliceTable()).rowCount()
+                    * chunks.getCardinality()
+                    / manifest.getChunkCount();
+        }
+        double area = stage.getConstraintsList().stream()
+                .filter(ScanConstraint::hasRegions)
+                .mapToDouble(constraint -> constraint.getRegions().getRegionsList().stream()
+                        .mapToDouble(ChunkSelector::estimateArea)
+                        .sum())
+                .min()
+                .orElse(SKY_SQUARE_DEGREES);
+        return chunks.stream()
+                .mapToDouble(chunk -> manifest.getRowCount(chunk, stage.getSliceTable())
+                        * Math.min(
+                                1,
+                                area
+                                        * Math.scalb(
+                                                12.0,
+                                                2 * manifest.getChunk(chunk).getOrder())
+                                        / SKY_SQUARE_DEGREES))
+                .sum();
+    }
+
+    /** Returns square degrees, within a factor of a few. */
+    private static double estimateArea(Region region) {
+        Region.CoordinateRange range = region.getRange();
+        return switch (region.getKindCase()) {
+            case CONE -> Math.PI * Math.pow(region.getCone().getRadius(), 2);
+            case POLYGON -> new SkyPolygon(Doubles.toArray(region.getPolygon().getCoordinatesList())).getArea();
+            case RANGE ->
+                Math.clamp(range.getMaximumRa() - range.getMinimumRa(), 0, 360)
+                        * Math.clamp(range.getMaximumDec() - range.getMinimumDec(), 0, 180);
+            case KIND_NOT_SET -> SKY_SQUARE_DEGREES;
+        };
+    }
+
+    private static StageChunks estimateCost(
+            ReleaseManifest manifest,
+            Stage stage,
+            RoaringBitmap chunks,
+            Map<Integer, ChunkRows> rowsByChunk,
+            double parentRowCount) {
+        double fraction = Math.min(
+                1,
+                parentRowCount
+                        / Math.max(
+                                1,
+                                manifest.getSchema()
+                                        .getTable(stage.getSliceTable())
+                                        .rowCount()));
+        double rowCount = 0;
+        double byteCount = 0;
+        for (Scan scan : Stages.streamScans(stage)
+                .filter(scan -> scan.getSource() != Scan.Source.REPLICATED)
+                .toList()) {
+            TableSchema table = manifest.getSchema().getTable(scan.getTable());
+            // The second side of a neighbor join is read for the whole chunk.
+            double scanFraction = scan.getSource() == Scan.Source.SLICE
+                    ? fraction
+                    : (double) chunks.getCardinality() / manifest.getChunkCount();
+            rowCount += table.rowCount() * scanFraction;
+            for (int column : scan.getColumnsList()) {
+                byteCount += table.statistics().get(column).byteCount() * scanFraction;
+            }
+        }
+        return new StageChunks(chunks, rowsByChunk, Math.round(rowCount), Math.round(byteCount));
+    }
+}

@@ -1,0 +1,43 @@
+package org.skyshard.coordinator.query;
+
+import java.util.Map;
+import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
+
+/** Decides from its estimated cost whether a query starts in the interactive lane. A wrong guess is demoted later. */
+final class QueryClassifier {
+    /** About 100 ms of one core. */
+    private static final long MAXIMUM_ROW_COUNT = 5_000_000;
+
+    private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
+    private static final int MAXIMUM_CHUNK_COUNT = 64;
+    private static final int MAXIMUM_LOOKUP_CHUNK_COUNT = 2000;
+    private static final long MAXIMUM_ROW_LIMIT = 100_000;
+
+    private QueryClassifier() {}
+
+    static boolean isInteractive(PreparedQuery query, Map<Integer, StageChunks> stageChunks) {
+        long rowCount = 0;
+        long byteCount = 0;
+        for (int id = 0; id < query.plan().getStagesCount(); id++) {
+            Stage stage = query.plan().getStages(id);
+            StageChunks chunks = stageChunks.get(id);
+            if (chunks != null && !(stage.hasRowLimit() && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT)) {
+                if (stage.getConstraintsCount() == 0
+                        || chunks.chunks().getCardinality()
+                                > (chunks.rowsByChunk().isEmpty() ? MAXIMUM_CHUNK_COUNT : MAXIMUM_LOOKUP_CHUNK_COUNT)) {
+                    return false;
+                }
+                rowCount += chunks.estimatedRowCount();
+                byteCount += chunks.estimatedByteCount();
+            }
+            rowCount += Stages.streamScans(stage)
+                    .filter(scan -> scan.getSource() == Scan.Source.ATTACHED)
+                    .mapToLong(scan -> query.getTable(scan.getTable()).rowCount())
+                    .sum();
+        }
+        return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
+    }
+}

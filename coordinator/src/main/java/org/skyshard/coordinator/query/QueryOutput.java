@@ -1,0 +1,27 @@
+package org.skyshard.coordinator.query;
+
+import java.util.List;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.exchange.protocol.Partial;
+
+/** A query's result: the first {@code rowCount} rows of the partials. {@code overflow} tells whether MAXREC cut it. */
+public record QueryOutput(List<ColumnSchema> columns, List<Partial> partials, long rowCount, boolean overflow) {
+    public static QueryOutput create(PreparedQuery query, List<Partial> partials) {
+        return create(
+                query.columns(),
+                partials,
+                query.plan().hasResultLimit() ? query.plan().getResultLimit() : Long.MAX_VALUE,
+                query.rowLimit().orElse(Long.MAX_VALUE));
+    }
+
+    static QueryOutput create(List<ColumnSchema> columns, List<Partial> partials, long planLimit, long requestLimit) {
+        long availableCount = Math.min(
+                planLimit, partials.stream().mapToLong(Partial::getRowCount).sum());
+        long rowCount = Math.min(availableCount, requestLimit);
+        int partialCount = 0;
+        for (long coveredCount = 0; coveredCount < rowCount; partialCount++) {
+            coveredCount += partials.get(partialCount).getRowCount();
+        }
+        return new QueryOutput(columns, partials.subList(0, partialCount), rowCount, availableCount > rowCount);
+    }
+}

@@ -1,0 +1,227 @@
+package org.skyshard.coordinator.query;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.coordinator.query.RpcEnvironment.Notification;
+import org.skyshard.coordinator.schedule.DemotionException;
+import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.coordinator.schedule.QuerySpecification;
+import org.skyshard.coordinator.schedule.SchedulerSettings;
+import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.exchange.partial.UnreadablePartialException;
+import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.task.TaskExecutor;
+import org.skyshard.planner.PlannedQuery;
+
+/** Runs prepared queries on the calling thread: prunes, classifies, admits and drives them. Thread-safe. */
+public final class QueryRunner {
+    private static final long INTERACTIVE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long SCAN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A scan that finds no node with memory or disk space returns to the queue this often before it fails. */
+    private static final int MAXIMUM_REQUEUE_COUNT = 4;
+
+    private static final int MAXIMUM_LOST_RESULT_COUNT = 20;
+
+    private final NodeRuntime runtime;
+    private final NodeHealth health;
+    private final TaskExecutor localExecutor;
+    private final AttachedTables attachedTables;
+    private final PartialLeases leases;
+    private final AdmissionQueue admission;
+    private final SchedulerSettings settings;
+    private final ChunkSelector chunkSelector;
+    private final LongAdder interactiveCount;
+    private final LongAdder scanCount;
+
+    public QueryRunner(
+            NodeRuntime runtime,
+            NodeHealth health,
+            TaskExecutor localExecutor,
+            AttachedTables attachedTables,
+            PartialLeases leases,
+            AdmissionQueue admission) {
+        this.runtime = runtime;
+        this.health = health;
+        this.localExecutor = localExecutor;
+        this.attachedTables = attachedTables;
+        this.leases = leases;
+        this.admission = admission;
+        this.settings = readSettings(runtime.getConfiguration().settings());
+        this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings));
+        this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
+        this.scanCount = runtime.getCounters().getCounter("scan_queries");
+    }
+
+    private static SchedulerSettings readSettings(Settings settings) {
+        SchedulerSettings defaults = SchedulerSettings.DEFAULT;
+        return new SchedulerSettings(
+                settings.getDuration("query.heartbeat_timeout", defaults.heartbeatTimeout()),
+                settings.getDuration("query.progress_timeout", defaults.progressTimeout()),
+                settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
+                settings.getDuration("query.hedge_delay", defaults.hedgeDelay()));
+    }
+
+    /**
+     * Runs the query from the snapshot to its end. Its partial files stay leased, after a failure too, until the caller
+     * releases {@code key} in the {@link PartialLeases}.
+     */
+    public QueryOutput runQuery(
+            QueryKey key, PreparedQuery query, ExecutionSnapshot snapshot, ExecutionObserver observer)
+            throws InterruptedException {
+        Map<Integer, StageChunks> stageChunks = chunkSelector.selectChunks(query);
+        boolean interactive = QueryClassifier.isInteractive(query, stageChunks);
+        Explanation explanation = new Explanation(query, stageChunks, interactive);
+        if (query.mode() == PlannedQuery.Mode.EXPLAIN) {
+            QueryOutput output = explanation.describePlan();
+            observer.handleResult(output, ExecutionProgress.NONE);
+            return output;
+        }
+        snapshot.getStagesList()
+                .forEach(stage -> stage.getPartialsList().forEach(partial -> leases.addPartial(key, partial)));
+        attachedTables.addQuery(key, query.attachedTables());
+        try {
+            return new Run(key, query, stageChunks, explanation, snapshot, observer).execute(interactive);
+        } finally {
+            attachedTables.removeQuery(key);
+        }
+    }
+
+    /** Returns true if this coordinator cannot reach some registered worker. */
+    public boolean hasUnreachableWorkers() {
+        return health.getReachableWorkers().size()
+                < runtime.getMembership().getWorkers().size();
+    }
+
+    /** The successive executions of one query, each of which continues from the last one's ledgers. */
+    private final class Run {
+        private final QueryKey key;
+        private final PreparedQuery query;
+        private final Map<Integer, StageChunks> stageChunks;
+        private final Explanation explanation;
+        private final ExecutionObserver observer;
+        private ExecutionSnapshot snapshot;
+
+        Run(
+                QueryKey key,
+                PreparedQuery query,
+                Map<Integer, StageChunks> stageChunks,
+                Explanation explanation,
+                ExecutionSnapshot snapshot,
+                ExecutionObserver observer) {
+            this.explanation = explanation;
+            this.key = key;
+            this.query = query;
+            this.stageChunks = stageChunks;
+            this.snapshot = snapshot;
+            this.observer = observer;
+        }
+
+        QueryOutput execute(boolean interactive) throws InterruptedException {
+            if (!interactive) {
+                return executeScan();
+            }
+            interactiveCount.increment();
+            try {
+                return driveExecution(true);
+            } catch (DemotionException e) {
+                runtime.getCounters().getCounter("demoted_queries").increment();
+                return executeScan();
+            }
+        }
+
+        private QueryOutput executeScan() throws InterruptedException {
+            scanCount.increment();
+            for (int requeueCount = 0; ; requeueCount++) {
+                try (AdmissionQueue.Ticket ticket = admission.enqueue(query.user())) {
+                    observer.handleQueued(ticket);
+                    ticket.awaitAdmission();
+                    return driveExecution(false);
+                } catch (SkyshardException e) {
+                    if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED || requeueCount == MAXIMUM_REQUEUE_COUNT) {
+                        throw e;
+                    }
+                }
+                runtime.getCounters().getCounter("requeued_scans").increment();
+                Thread.sleep(Duration.ofSeconds(1L << requeueCount));
+            }
+        }
+
+        private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
+            observer.handleAdmitted();
+            PinnedRelease release = query.release();
+            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor);
+            QuerySpecification specification = new QuerySpecification(
+                    key,
+                    query.plan(),
+                    query.releaseName(),
+                    query.getManifestHash(),
+                    stageChunks,
+                    chunk ->
+                            release == null ? List.of() : release.getPlacement().getReplicas(chunk),
+                    interactive);
+            QueryExecution execution = new QueryExecution(specification, settings, environment, snapshot);
+            try {
+                for (int lostResultCount = 0; ; lostResultCount++) {
+                    processEvents(execution, environment, interactive ? INTERACTIVE_TICK_NANOS : SCAN_TICK_NANOS);
+                    try {
+                        QueryOutput output = query.mode() == PlannedQuery.Mode.EXECUTE
+                                ? QueryOutput.create(query, execution.getResult())
+                                : explanation.describeExecution(execution.createSnapshot());
+                        observer.handleResult(output, execution.getProgress());
+                        return output;
+                    } catch (UnreadablePartialException e) {
+                        if (lostResultCount == MAXIMUM_LOST_RESULT_COUNT) {
+                            throw e;
+                        }
+                        execution.revokePartials(partial -> partial.getName().equals(e.getPartialName()));
+                    }
+                }
+            } catch (DemotionException | SkyshardException e) {
+                snapshot = execution.createSnapshot();
+                throw e;
+            } finally {
+                execution.cancel();
+            }
+        }
+
+        private void processEvents(QueryExecution execution, RpcEnvironment environment, long tickNanos)
+                throws InterruptedException {
+            execution.advance();
+            long tickDeadline = System.nanoTime() + tickNanos;
+            while (!execution.isComplete()) {
+                Notification notification = environment.pollNotification(tickDeadline - System.nanoTime());
+                if (notification != null) {
+                    deliverNotification(execution, notification);
+                }
+                // Queued events go first, since they may be what a deadline waits for.
+                if (notification == null || System.nanoTime() - tickDeadline > SCAN_TICK_NANOS * 4) {
+                    execution.advance();
+                    observer.handleProgress(execution);
+                    tickDeadline = System.nanoTime() + tickNanos;
+                }
+            }
+        }
+
+        private void deliverNotification(QueryExecution execution, Notification notification) {
+            TaskEvent event = notification.event();
+            if (event == null) {
+                execution.handleDisconnect(notification.task());
+            } else {
+                leases.addPartial(key, event.getPartial());
+                execution.handleEvent(notification.task(), event);
+            }
+        }
+    }
+}

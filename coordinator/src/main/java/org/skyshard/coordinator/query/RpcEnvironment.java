@@ -1,0 +1,155 @@
+package org.skyshard.coordinator.query;
+
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.schedule.SchedulerEnvironment;
+import org.skyshard.coordinator.schedule.Task;
+import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.task.TaskExecutor;
+
+/** Connects one execution to the real cluster. Task events collect in a queue, from which the driver thread takes them. */
+final class RpcEnvironment implements SchedulerEnvironment {
+    /** A null event is the end of the task's connection. */
+    record Notification(Task task, @Nullable TaskEvent event) {}
+
+    private final NodeRuntime runtime;
+    private final NodeHealth health;
+    private final TaskExecutor localExecutor;
+    private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
+
+    RpcEnvironment(NodeRuntime runtime, NodeHealth health, TaskExecutor localExecutor) {
+        this.runtime = runtime;
+        this.health = health;
+        this.localExecutor = localExecutor;
+    }
+
+    @Nullable
+    Notification pollNotification(long timeoutNanos) throws InterruptedException {
+        return notifications.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public String getLocalNodeId() {
+        return runtime.getConfiguration().id();
+    }
+
+    @Override
+    public List<String> getReachableWorkers() {
+        return health.getReachableWorkers();
+    }
+
+    @Override
+    public boolean isReachable(String nodeId) {
+        return health.findReachableNode(nodeId).isPresent();
+    }
+
+    @Override
+    public boolean isLost(String nodeId) {
+        return health.findSurvivingNode(nodeId).isEmpty();
+    }
+
+    @Override
+    public boolean isLost(String nodeId, long incarnation) {
+        return health.findSurvivingNode(nodeId)
+                .filter(node -> node.incarnation() == incarnation)
+                .isEmpty();
+    }
+
+    @Override
+    public void reportFailure(String nodeId) {
+        health.reportFailure(nodeId);
+    }
+
+    @Override
+    public boolean reportSlowTask(String nodeId) {
+        return health.reportSlowRequest(nodeId);
+    }
+
+    @Override
+    public Runnable startTask(Task task, TaskRequest request) {
+        if (task.getNodeId().equals(getLocalNodeId())) {
+            return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
+        }
+        TaskCall call = new TaskCall(task);
+        Optional<NodeInfo> node = runtime.getMembership().findNode(task.getNodeId());
+        if (node.isEmpty()) {
+            call.onCompleted();
+        } else if (request.getInteractive()) {
+            health.recordRequest();
+            TaskServiceGrpc.newStub(runtime.getChannels().getChannel(node.get(), Lane.INTERACTIVE))
+                    .executeTask(request, call);
+        } else {
+            TaskServiceGrpc.newStub(runtime.getChannels().getChannel(node.get(), Lane.BULK))
+                    .executeTask(request, call);
+        }
+        return call::cancel;
+    }
+
+    @Override
+    public void requestYield(String workerId, YieldRequest request) {
+        health.findReachableNode(workerId).ifPresent(node -> {
+            var _ = ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(node, Lane.BULK))
+                    .withDeadlineAfter(2, TimeUnit.SECONDS)
+                    .yieldChunks(request);
+        });
+    }
+
+    private final class TaskCall implements ClientResponseObserver<TaskRequest, TaskEvent> {
+        private final Task task;
+        private @Nullable ClientCallStreamObserver<TaskRequest> stream;
+        private volatile boolean finished;
+
+        TaskCall(Task task) {
+            this.task = task;
+        }
+
+        @Override
+        public void beforeStart(ClientCallStreamObserver<TaskRequest> requestStream) {
+            stream = requestStream;
+        }
+
+        @Override
+        public void onNext(TaskEvent event) {
+            finished = event.getLast();
+            notifications.add(new Notification(task, event));
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            onCompleted();
+        }
+
+        @Override
+        public void onCompleted() {
+            if (!finished) {
+                finished = true;
+                notifications.add(new Notification(task, null));
+            }
+        }
+
+        void cancel() {
+            if (!finished && stream != null) {
+                stream.cancel("the task is no longer needed", null);
+            }
+        }
+    }
+}

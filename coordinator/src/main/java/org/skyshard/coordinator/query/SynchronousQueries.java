@@ -1,0 +1,87 @@
+package org.skyshard.coordinator.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.exchange.partial.PartialFetcher;
+import org.skyshard.exchange.partial.PartialReader;
+import org.skyshard.exchange.protocol.QueryKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs queries that have no job: they write no metadata, and their results stay where they were produced. */
+public final class SynchronousQueries implements QueryService {
+    private static final Logger LOG = LoggerFactory.getLogger(SynchronousQueries.class);
+
+    private final NodeRuntime runtime;
+    private final QueryPreparer preparer;
+    private final QueryRunner runner;
+    private final PartialLeases leases;
+    private final PartialFetcher fetcher;
+
+    public SynchronousQueries(
+            NodeRuntime runtime,
+            QueryPreparer preparer,
+            QueryRunner runner,
+            PartialLeases leases,
+            PartialFetcher fetcher) {
+        this.runtime = runtime;
+        this.preparer = preparer;
+        this.runner = runner;
+        this.leases = leases;
+        this.fetcher = fetcher;
+    }
+
+    @Override
+    public QueryResult executeQuery(QueryRequest request) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        QueryKey key = QueryKey.newBuilder()
+                .setId(Long.toHexString(runtime.getLocalNode().incarnation()) + "-"
+                        + Long.toHexString(random.nextLong()))
+                .build();
+        try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), null)) {
+            QueryOutput output =
+                    runner.runQuery(key, query, ExecutionSnapshot.getDefaultInstance(), ExecutionObserver.NONE);
+            return new StreamedResult(
+                    query.releaseName(),
+                    output.columns(),
+                    output.rowCount(),
+                    output.overflow(),
+                    () -> new PartialReader(fetcher, key.getId(), output.partials(), 0),
+                    () -> leases.release(key));
+        } catch (InterruptedException | RuntimeException | Error e) {
+            leases.release(key);
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> getNodeCounters() {
+        List<NodeInfo> nodes = new ArrayList<>(runtime.getMembership().getCoordinators());
+        nodes.addAll(runtime.getMembership().getWorkers());
+        Map<String, Map<String, Long>> counters = new ConcurrentSkipListMap<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (NodeInfo node : nodes) {
+                threads.execute(() -> {
+                    try {
+                        counters.put(node.id(), runtime.fetchCounters(node));
+                    } catch (SkyshardException e) {
+                        LOG.debug("no counters from {}: {}", node.id(), e.getMessage());
+                    }
+                });
+            }
+        }
+        return counters;
+    }
+}

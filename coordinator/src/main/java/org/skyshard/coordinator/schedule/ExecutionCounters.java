@@ -1,0 +1,19 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts the retries and other irregular events of one query. A counter that is zero is absent. */
+final class ExecutionCounters {
+    private final Map<String, Long> values = new TreeMap<>();
+
+    void add(String name, long increment) {
+        if (increment != 0) {
+            values.merge(name, increment, Long::sum);
+        }
+    }
+
+    Map<String, Long> getValues() {
+        return new TreeMap<>(values);
+    }
+}

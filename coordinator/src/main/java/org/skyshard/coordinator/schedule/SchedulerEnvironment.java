@@ -1,0 +1,40 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.List;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.YieldRequest;
+
+/** The clock, the membership and the network as the scheduler sees them. No method blocks. */
+public interface SchedulerEnvironment {
+    /** Returns the time of a monotonic clock. */
+    long getNanos();
+
+    String getLocalNodeId();
+
+    /** Returns the workers for which {@link #isReachable} is true, ordered by ID. */
+    List<String> getReachableWorkers();
+
+    /** Returns true if the node is registered and has answered since its last reported failure. */
+    boolean isReachable(String nodeId);
+
+    /** Returns true if the node is not registered, or has been unreachable for so long that its work is given up. */
+    boolean isLost(String nodeId);
+
+    /** Returns true if the node is lost, or has restarted since it had this incarnation. */
+    boolean isLost(String nodeId, long incarnation);
+
+    /** Reports that a task's connection to the node failed or fell silent. */
+    void reportFailure(String nodeId);
+
+    /** Reports a slow interactive task, and returns true if the hedging budget allows a duplicate. */
+    boolean reportSlowTask(String nodeId);
+
+    /**
+     * Starts a task and returns the action that cancels it. Its events and its end are delivered later, in order, to
+     * {@link QueryExecution#handleEvent} and {@link QueryExecution#handleDisconnect}.
+     */
+    Runnable startTask(Task task, TaskRequest request);
+
+    /** Sends the request without waiting for, or depending on, its effect. */
+    void requestYield(String workerId, YieldRequest request);
+}

@@ -1,0 +1,17 @@
+package org.skyshard.coordinator.schedule;
+
+import java.time.Duration;
+
+/**
+ * The scheduler's deadlines.
+ *
+ * @param heartbeatTimeout the silence after which a task is given up
+ * @param progressTimeout how long a node may send heartbeats without making progress on any task
+ * @param unavailableGrace how long a unit may have no reachable replica before the query fails
+ * @param hedgeDelay when an interactive task is duplicated within the hedging budget; at ten times this, regardless
+ */
+public record SchedulerSettings(
+        Duration heartbeatTimeout, Duration progressTimeout, Duration unavailableGrace, Duration hedgeDelay) {
+    public static final SchedulerSettings DEFAULT = new SchedulerSettings(
+            Duration.ofSeconds(6), Duration.ofSeconds(60), Duration.ofSeconds(15), Duration.ofMillis(40));
+}

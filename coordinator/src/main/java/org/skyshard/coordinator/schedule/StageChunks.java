@@ -1,0 +1,15 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.protocol.ChunkRows;
+
+/**
+ * The chunks that a stage needs after pruning.
+ *
+ * @param rowsByChunk the rows that an ID lookup needs; empty for any other stage
+ * @param estimatedRowCount the number of rows that the stage reads
+ * @param estimatedByteCount the size of the columns that the stage reads in those rows
+ */
+public record StageChunks(
+        RoaringBitmap chunks, Map<Integer, ChunkRows> rowsByChunk, long estimatedRowCount, long estimatedByteCount) {}

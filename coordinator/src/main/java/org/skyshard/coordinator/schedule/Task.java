@@ -1,0 +1,33 @@
+package org.skyshard.coordinator.schedule;
+
+import org.roaringbitmap.RoaringBitmap;
+
+/** One attempt to run some units of a stage on one node. */
+public final class Task {
+    final StageExecution stage;
+    /** The units that the task has neither produced nor returned. */
+    final RoaringBitmap remainingUnits;
+
+    final long startNanos;
+    private final String nodeId;
+    Runnable cancellation = () -> {};
+    boolean active = true;
+    boolean reportedSlow;
+    boolean hedged;
+    long eventNanos;
+    long progressCount = -1;
+    long progressNanos;
+
+    Task(StageExecution stage, String nodeId, RoaringBitmap units, long startNanos) {
+        this.stage = stage;
+        this.nodeId = nodeId;
+        this.remainingUnits = units;
+        this.startNanos = startNanos;
+        this.eventNanos = startNanos;
+        this.progressNanos = startNanos;
+    }
+
+    public String getNodeId() {
+        return nodeId;
+    }
+}

@@ -1,0 +1,149 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.YieldRequest;
+
+/** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
+final class TaskDispatcher {
+    /** An interactive stage that needs only some rows tries this many chunks before it becomes a scan. */
+    private static final int PROBED_CHUNK_COUNT = 4;
+
+    private static final int MAXIMUM_INTERACTIVE_CHUNK_COUNT = 64;
+    private static final int YIELD_REQUEST_COUNT = 2;
+
+    private final QuerySpecification query;
+    private final SchedulerSettings settings;
+    private final SchedulerEnvironment environment;
+    private final ExecutionCounters counters;
+    private final UnitAssigner assigner;
+
+    TaskDispatcher(
+            QuerySpecification query,
+            SchedulerSettings settings,
+            SchedulerEnvironment environment,
+            ExecutionCounters counters) {
+        this.query = query;
+        this.settings = settings;
+        this.environment = environment;
+        this.counters = counters;
+        this.assigner = new UnitAssigner(query, environment);
+    }
+
+    /** Starts tasks for the missing units that have none. Throws once some have had no node for the grace period. */
+    void assignUnits(StageExecution stage) {
+        RoaringBitmap units = stage.getUnassignedUnits();
+        boolean probing = query.interactive()
+                && stage.isChunkStage()
+                && stage.stage.hasRowLimit()
+                && stage.getLedger().getPlannedCount() > MAXIMUM_INTERACTIVE_CHUNK_COUNT;
+        if (probing) {
+            if (!stage.tasks.isEmpty()) {
+                return;
+            }
+            if (stage.getLedger().getAcceptedCount() >= PROBED_CHUNK_COUNT) {
+                throw new DemotionException();
+            }
+            units = units.limit(stage.getLedger().getAcceptedCount() == 0 ? 1 : PROBED_CHUNK_COUNT);
+        }
+        Assignment assignment = assigner.assign(stage, units, _ -> true);
+        startTasks(stage, assignment.unitsByNode());
+        boolean blocked = !assignment.unassignedUnits().isEmpty();
+        if (probing && blocked) {
+            throw new DemotionException();
+        }
+        stage.needsAssignment = probing || blocked;
+        if (blocked && !stage.blocked) {
+            stage.blockedNanos = environment.getNanos();
+        }
+        stage.blocked = blocked;
+        if (blocked) {
+            checkGracePeriod(stage, assignment.unassignedUnits());
+        }
+    }
+
+    private void checkGracePeriod(StageExecution stage, RoaringBitmap units) {
+        long blockedNanos = environment.getNanos() - stage.blockedNanos;
+        long graceNanos = settings.unavailableGrace().toNanos();
+        if (blockedNanos > graceNanos / 2 && !stage.exclusionsRetried) {
+            // A corrupt replica may have been repaired, or a full disk freed.
+            stage.exclusionsRetried = true;
+            stage.failures.clearExclusions();
+        } else if (blockedNanos > graceNanos) {
+            throw UnavailableUnitsException.create(query, stage, units);
+        }
+    }
+
+    /** Duplicates a slow interactive task on other nodes. The ledger keeps whichever result arrives first. */
+    void hedgeIfSlow(Task task) {
+        long ageNanos = environment.getNanos() - task.startNanos;
+        long delayNanos = settings.hedgeDelay().toNanos();
+        if (task.hedged || ageNanos < delayNanos || task.getNodeId().equals(environment.getLocalNodeId())) {
+            return;
+        }
+        boolean withinBudget = !task.reportedSlow && environment.reportSlowTask(task.getNodeId());
+        task.reportedSlow = true;
+        if (withinBudget || ageNanos >= 10 * delayNanos) {
+            task.hedged = true;
+            StageExecution stage = task.stage;
+            RoaringBitmap units =
+                    RoaringBitmap.and(task.remainingUnits, stage.getLedger().getMissingUnits());
+            Assignment assignment = assigner.assign(
+                    stage,
+                    units,
+                    node -> stage.tasks.stream()
+                            .noneMatch(other -> other.getNodeId().equals(node)
+                                    && RoaringBitmap.intersects(other.remainingUnits, units)));
+            counters.add("hedged_tasks", assignment.unitsByNode().size());
+            startTasks(stage, assignment.unitsByNode());
+        }
+    }
+
+    /** Asks the workers that are furthest behind to yield chunks that the idle worker also holds. */
+    void requestYields(StageExecution stage, String idleWorkerId) {
+        List<Task> tasks = stage.tasks.stream()
+                .filter(task -> !task.getNodeId().equals(idleWorkerId) && task.remainingUnits.getCardinality() > 1)
+                .sorted((a, b) -> b.remainingUnits.getCardinality() - a.remainingUnits.getCardinality())
+                .toList();
+        int requestCount = 0;
+        for (int i = 0; i < tasks.size() && requestCount < YIELD_REQUEST_COUNT; i++) {
+            RoaringBitmap chunks = assigner.selectChunks(stage, tasks.get(i).remainingUnits, idleWorkerId);
+            if (!chunks.isEmpty()) {
+                requestCount++;
+                environment.requestYield(
+                        tasks.get(i).getNodeId(),
+                        YieldRequest.newBuilder()
+                                .setManifestHash(query.manifestHash())
+                                .setSuccessorId(idleWorkerId)
+                                .setChunks(UnitSets.encode(chunks))
+                                .build());
+            }
+        }
+    }
+
+    /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
+    void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
+        RoaringBitmap transferred = assigner.selectChunks(stage, chunks, successorId);
+        if (environment.isReachable(successorId) && !transferred.isEmpty()) {
+            counters.add("transferred_chunks", transferred.getCardinality());
+            stage.startedUnits.andNot(transferred);
+            startTasks(stage, Map.of(successorId, transferred));
+        }
+    }
+
+    private void startTasks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
+        TaskRequests requests = new TaskRequests(query, stage, unitsByNode.size() + stage.tasks.size());
+        unitsByNode.forEach((nodeId, units) -> {
+            counters.add(
+                    stage.isChunkStage() ? "rerun_chunks" : "rerun_partitions",
+                    RoaringBitmap.andCardinality(stage.startedUnits, units));
+            stage.startedUnits.or(units);
+            Task task = new Task(stage, nodeId, units, environment.getNanos());
+            stage.tasks.add(task);
+            task.cancellation = environment.startTask(task, requests.createRequest(units));
+        });
+    }
+}

@@ -1,0 +1,75 @@
+package org.skyshard.coordinator.schedule;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.StageOutput;
+
+/** Builds the requests of one round of assignments for a stage, from the frozen output of its inputs. */
+final class TaskRequests {
+    /** The payload of one round that the owner holds in memory and in checkpoints; the rest stays on the producers. */
+    private static final long INLINE_BYTES_PER_ROUND = 8 << 20;
+
+    private static final long MAXIMUM_INLINE_BYTES_PER_TASK = 1 << 20;
+
+    private final QuerySpecification query;
+    private final StageExecution stage;
+    private final ByteString encodedStage;
+    private final long inlineByteLimit;
+    private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
+
+    TaskRequests(QuerySpecification query, StageExecution stage, int taskCount) {
+        this.query = query;
+        this.stage = stage;
+        this.encodedStage = stage.stage.toByteString();
+        this.inlineByteLimit = Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, INLINE_BYTES_PER_ROUND / Math.max(1, taskCount));
+    }
+
+    TaskRequest createRequest(RoaringBitmap units) {
+        TaskRequest.Builder request = TaskRequest.newBuilder()
+                .setPlanFormatVersion(query.plan().getFormatVersion())
+                .setQuery(query.key())
+                .setManifestHash(query.manifestHash())
+                .setStageId(stage.id)
+                .setStage(encodedStage)
+                .setUnits(UnitSets.encode(units))
+                .setInteractive(query.interactive())
+                .setInlineByteLimit(inlineByteLimit);
+        for (StageExecution input : stage.inputs) {
+            boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER;
+            PartialList.Builder partials = PartialList.newBuilder().setPartitioned(partitioned);
+            for (Partial partial : outputsByStage.computeIfAbsent(input.id, _ -> input.getOutput())) {
+                partials.addPartials(partitioned ? selectPartitions(partial, units) : partial);
+            }
+            request.putInputs(input.id, partials.build());
+        }
+        StageChunks chunks = query.stageChunks().get(stage.id);
+        if (chunks != null && query.interactive() && !chunks.rowsByChunk().isEmpty()) {
+            units.forEach((int chunk) -> {
+                ChunkRows rows = chunks.rowsByChunk().get(chunk);
+                if (rows != null) {
+                    request.addChunkRows(rows);
+                }
+            });
+        }
+        return request.build();
+    }
+
+    private static Partial selectPartitions(Partial partial, RoaringBitmap partitions) {
+        Partial.Builder selected = partial.toBuilder().clearUnits().clearInlinePartitions();
+        partitions.forEach((int partition) -> {
+            ByteString frames = partial.getInlinePartitionsMap().get(partition);
+            if (frames != null) {
+                selected.putInlinePartitions(partition, frames);
+            }
+        });
+        return selected.build();
+    }
+}

@@ -1,0 +1,88 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
+
+/** Chooses a node for each unit. A chunk goes to its first reachable replica, so that all queries share its reads. */
+final class UnitAssigner {
+    /** A single-unit stage with a larger input runs on a worker, to keep the coordinator free for lookups. */
+    private static final long MAXIMUM_LOCAL_INPUT_BYTES = 8 << 20;
+
+    /** {@code unassignedUnits} have no usable node. */
+    record Assignment(Map<String, RoaringBitmap> unitsByNode, RoaringBitmap unassignedUnits) {}
+
+    private final QuerySpecification query;
+    private final SchedulerEnvironment environment;
+
+    UnitAssigner(QuerySpecification query, SchedulerEnvironment environment) {
+        this.query = query;
+        this.environment = environment;
+    }
+
+    Assignment assign(StageExecution stage, RoaringBitmap units, Predicate<String> isAllowed) {
+        Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
+        RoaringBitmap unassignedUnits = new RoaringBitmap();
+        List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
+        int offset = query.key().getId().hashCode() + stage.id;
+        units.forEach((int unit) -> {
+            String node = stage.isChunkStage()
+                    ? findNode(stage, unit, query.chunkReplicas().apply(unit), 0, isAllowed)
+                    : findNode(stage, unit, candidates, offset + unit, isAllowed);
+            (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
+        });
+        return new Assignment(unitsByNode, unassignedUnits);
+    }
+
+    /** Returns the chunks among {@code units} that the worker can run. */
+    RoaringBitmap selectChunks(StageExecution stage, RoaringBitmap units, String workerId) {
+        RoaringBitmap selected = new RoaringBitmap();
+        units.forEach((int unit) -> {
+            if (query.chunkReplicas().apply(unit).contains(workerId)
+                    && !stage.failures.isExcluded(workerId, unit)
+                    && !stage.failures.isAvoided(workerId, unit)) {
+                selected.add(unit);
+            }
+        });
+        return selected;
+    }
+
+    private List<String> getCandidates(StageExecution stage) {
+        String localId = environment.getLocalNodeId();
+        boolean local = stage.stage.getKind() == Stage.Kind.SINGLE
+                && (Stages.hasScan(stage.stage, Scan.Source.ATTACHED)
+                        || !Stages.hasScan(stage.stage, Scan.Source.REPLICATED)
+                                && !stage.failures.isExcluded(localId, 0)
+                                && getInputBytes(stage) <= MAXIMUM_LOCAL_INPUT_BYTES);
+        return local ? List.of(localId) : environment.getReachableWorkers();
+    }
+
+    private static long getInputBytes(StageExecution stage) {
+        return stage.inputs.stream()
+                .flatMap(input -> input.getLedger().getPartials().stream())
+                .mapToLong(Partial::getByteCount)
+                .sum();
+    }
+
+    private @Nullable String findNode(
+            StageExecution stage, int unit, List<String> nodes, int offset, Predicate<String> isAllowed) {
+        String lastChoice = null;
+        for (int i = 0; i < nodes.size(); i++) {
+            String node = nodes.get(Math.floorMod((long) offset + i, nodes.size()));
+            if (environment.isReachable(node) && !stage.failures.isExcluded(node, unit) && isAllowed.test(node)) {
+                if (!stage.failures.isAvoided(node, unit)) {
+                    return node;
+                }
+                lastChoice = lastChoice == null ? node : lastChoice;
+            }
+        }
+        return lastChoice;
+    }
+}

@@ -1,0 +1,76 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.SkyshardException;
+
+/** Where the units of one stage have failed, and how often. */
+final class UnitFailures {
+    /** A unit that is lost with this many nodes is taken to be the cause. */
+    static final int MAXIMUM_LOSS_COUNT = 12;
+
+    private final Map<String, RoaringBitmap> excludedUnits = new HashMap<>();
+    private final Map<String, RoaringBitmap> avoidedUnits = new HashMap<>();
+    private final List<RoaringBitmap> unitsByLossCount = new ArrayList<>();
+    private @Nullable SkyshardException lastCause;
+
+    /** Records that the node cannot run the units: its replica is corrupt or its disk is full. */
+    void exclude(String nodeId, RoaringBitmap units, SkyshardException cause) {
+        excludedUnits.computeIfAbsent(nodeId, _ -> new RoaringBitmap()).or(units);
+        lastCause = cause;
+    }
+
+    boolean isExcluded(String nodeId, int unit) {
+        RoaringBitmap units = excludedUnits.get(nodeId);
+        return units != null && units.contains(unit);
+    }
+
+    /** Makes the node the last choice for the units: it may be hung or partly cut off. */
+    void avoid(String nodeId, RoaringBitmap units) {
+        avoidedUnits.computeIfAbsent(nodeId, _ -> new RoaringBitmap()).or(units);
+    }
+
+    boolean isAvoided(String nodeId, int unit) {
+        RoaringBitmap units = avoidedUnits.get(nodeId);
+        return units != null && units.contains(unit);
+    }
+
+    void clearExclusions() {
+        excludedUnits.clear();
+    }
+
+    /** Counts one loss for each unit, and returns the units that have reached {@link #MAXIMUM_LOSS_COUNT}. */
+    RoaringBitmap countLoss(RoaringBitmap units) {
+        RoaringBitmap carry = units.clone();
+        for (RoaringBitmap level : unitsByLossCount) {
+            RoaringBitmap repeated = RoaringBitmap.and(level, carry);
+            level.or(carry);
+            carry = repeated;
+        }
+        if (!carry.isEmpty()) {
+            unitsByLossCount.add(carry);
+        }
+        return unitsByLossCount.size() < MAXIMUM_LOSS_COUNT
+                ? new RoaringBitmap()
+                : RoaringBitmap.and(unitsByLossCount.get(MAXIMUM_LOSS_COUNT - 1), units);
+    }
+
+    /** Forgets all losses. Progress shows that the nodes were not lost because of this stage. */
+    void clearLosses() {
+        unitsByLossCount.clear();
+    }
+
+    /** Returns the mutable list whose element i holds the units with more than i losses. */
+    List<RoaringBitmap> getUnitsByLossCount() {
+        return unitsByLossCount;
+    }
+
+    @Nullable
+    SkyshardException getLastCause() {
+        return lastCause;
+    }
+}

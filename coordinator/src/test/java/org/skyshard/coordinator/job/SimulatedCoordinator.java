@@ -1,0 +1,157 @@
+package org.skyshard.coordinator.job;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.coordinator.schedule.SchedulerEnvironment;
+import org.skyshard.coordinator.schedule.SchedulerSettings;
+import org.skyshard.coordinator.schedule.Task;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.YieldRequest;
+
+/** One owner of the simulated job. It drives the production scheduler and writes through the production job lease. */
+final class SimulatedCoordinator implements SchedulerEnvironment {
+    final QueryExecution execution;
+    boolean running = true;
+    long pausedUntil;
+    private final Simulation simulation;
+    private final JobLease lease;
+    private final SimulatedWorker localExecutor;
+    private final Map<String, Long> suspicionMillis = new HashMap<>();
+    private long deliveryMillis;
+
+    SimulatedCoordinator(Simulation simulation, JobRecord record) {
+        this.simulation = simulation;
+        this.lease = new JobLease(
+                simulation.store,
+                QueryKey.newBuilder()
+                        .setId(record.getId())
+                        .setEpoch(record.getEpoch())
+                        .build());
+        this.localExecutor = new SimulatedWorker(simulation, record.getOwner());
+        this.execution = new QueryExecution(
+                simulation.createSpecification(lease.key()),
+                SchedulerSettings.DEFAULT,
+                this,
+                simulation.checkpoints.getOrDefault(
+                        record.getCheckpoint().getName(), ExecutionSnapshot.getDefaultInstance()));
+        tick();
+    }
+
+    private void tick() {
+        if (!running) {
+            return;
+        }
+        simulation.clock.schedule(250, this::tick);
+        if (simulation.clock.getMillis() < pausedUntil) {
+            return;
+        }
+        suspicionMillis.keySet().removeIf(id -> simulation.workers.get(id).isResponsive());
+        runStep(() -> {
+            execution.advance();
+            if (simulation.random.nextInt(4) == 0) {
+                String name = "checkpoint-" + simulation.checkpoints.size();
+                simulation.checkpoints.put(name, execution.createSnapshot());
+                lease.updateRecord(record ->
+                        record.setCheckpoint(FileReferenceMessage.newBuilder().setName(name)));
+                simulation.recordWrite(this);
+            }
+        });
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            try {
+                step.run();
+                simulation.verifyLedgers(execution.createSnapshot());
+                if (execution.isComplete()) {
+                    lease.updateRecord(record -> record.setPhase(JobRecord.Phase.COMPLETED));
+                    simulation.recordWrite(this);
+                    simulation.result = execution.getResult();
+                }
+            } catch (SkyshardException e) {
+                lease.updateRecord(
+                        record -> record.setPhase(JobRecord.Phase.ERROR).setError(Failures.toMessage(e)));
+                simulation.recordWrite(this);
+            }
+        } catch (JobLease.LostException e) {
+            running = false;
+            execution.cancel();
+        }
+    }
+
+    @Override
+    public Runnable startTask(Task task, TaskRequest request) {
+        SimulatedWorker node = simulation.workers.getOrDefault(task.getNodeId(), localExecutor);
+        return node.startTask(request, event -> {
+            long millis = simulation.clock.getMillis();
+            deliveryMillis = Math.max(Math.max(deliveryMillis, pausedUntil), millis + simulation.random.nextInt(30));
+            simulation.clock.schedule(deliveryMillis - millis, () -> {
+                if (running) {
+                    runStep(
+                            event == null
+                                    ? () -> execution.handleDisconnect(task)
+                                    : () -> execution.handleEvent(task, event));
+                }
+            });
+        });
+    }
+
+    @Override
+    public void requestYield(String workerId, YieldRequest request) {
+        simulation.clock.schedule(5, () -> simulation.workers.get(workerId).yieldChunks(request));
+    }
+
+    @Override
+    public long getNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(simulation.clock.getMillis());
+    }
+
+    @Override
+    public String getLocalNodeId() {
+        return localExecutor.id;
+    }
+
+    @Override
+    public List<String> getReachableWorkers() {
+        return simulation.workers.keySet().stream().filter(this::isReachable).toList();
+    }
+
+    @Override
+    public boolean isReachable(String nodeId) {
+        return !isLost(nodeId) && !suspicionMillis.containsKey(nodeId);
+    }
+
+    @Override
+    public boolean isLost(String nodeId) {
+        long millis = simulation.clock.getMillis();
+        return !simulation.workers.getOrDefault(nodeId, localExecutor).registered
+                || millis - suspicionMillis.getOrDefault(nodeId, millis) > 5000;
+    }
+
+    @Override
+    public boolean isLost(String nodeId, long incarnation) {
+        SimulatedWorker worker = simulation.workers.get(nodeId);
+        return isLost(nodeId) || worker.alive && worker.incarnation != incarnation;
+    }
+
+    @Override
+    public void reportFailure(String nodeId) {
+        if (!nodeId.equals(localExecutor.id)) {
+            suspicionMillis.putIfAbsent(nodeId, simulation.clock.getMillis());
+        }
+    }
+
+    @Override
+    public boolean reportSlowTask(String nodeId) {
+        return simulation.random.nextBoolean();
+    }
+}

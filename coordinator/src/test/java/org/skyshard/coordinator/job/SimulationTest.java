@@ -1,0 +1,44 @@
+package org.skyshard.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.skyshard.coordinator.protocol.JobRecord;
+
+class SimulationTest {
+    private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.schedules", 10_000);
+
+    @Test
+    void keepsInvariantsUnderRandomFaults() {
+        List<JobRecord> records = LongStream.range(0, SCHEDULE_COUNT)
+                .parallel()
+                .mapToObj(SimulationTest::runSchedule)
+                .toList();
+        assertThat(records.stream()
+                        .filter(record -> record.getPhase() == JobRecord.Phase.COMPLETED && record.getEpoch() > 1)
+                        .count())
+                .isGreaterThan(SCHEDULE_COUNT / 10);
+        assertThat(records.stream()
+                        .filter(record -> record.getPhase() == JobRecord.Phase.ERROR)
+                        .count())
+                .isBetween(SCHEDULE_COUNT / 50L, SCHEDULE_COUNT / 6L);
+    }
+
+    @Test
+    void repeatsAScheduleFromItsSeed() {
+        for (long seed = 0; seed < 50; seed++) {
+            assertThat(runSchedule(seed).toBuilder().clearWriteId().build())
+                    .isEqualTo(runSchedule(seed).toBuilder().clearWriteId().build());
+        }
+    }
+
+    private static JobRecord runSchedule(long seed) {
+        try {
+            return new Simulation(seed).run();
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+        }
+    }
+}

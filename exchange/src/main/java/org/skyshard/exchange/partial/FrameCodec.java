@@ -1,0 +1,82 @@
+package org.skyshard.exchange.partial;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchCodec;
+
+/**
+ * The format of partial results, result parts and stored uploads: a sequence of frames, so that concatenation keeps it
+ * valid. A frame is a big-endian 32-bit length, the CRC32C of the body, and a body in {@link BatchCodec}'s versioned format.
+ */
+public final class FrameCodec {
+    private static final int HEADER_BYTES = 8;
+
+    private FrameCodec() {}
+
+    public static byte[] encodeFrame(Batch batch) {
+        ByteBuffer body = BatchCodec.encode(batch, null);
+        return ByteBuffer.allocate(HEADER_BYTES + body.remaining())
+                .putInt(body.remaining())
+                .putInt(computeChecksum(body.duplicate()))
+                .put(body)
+                .array();
+    }
+
+    /** Returns the next batch, or null if the stream ends at a frame boundary. */
+    public static @Nullable Batch readFrame(InputStream input) {
+        try {
+            ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
+            if (!header.hasRemaining()) {
+                return null;
+            }
+            int length = header.remaining() == HEADER_BYTES ? header.getInt() : -1;
+            if (length >= 0) {
+                byte[] body = readBody(input, length);
+                if (body.length == length && computeChecksum(ByteBuffer.wrap(body)) == header.getInt()) {
+                    return BatchCodec.decode(body);
+                }
+            }
+            throw createCorruption();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Allocates the whole body at once only if the bytes are known to exist, since the length may be corrupt. */
+    private static byte[] readBody(InputStream input, int length) throws IOException {
+        if (length > Math.max(input.available(), 4 << 20)) {
+            return input.readNBytes(length);
+        }
+        byte[] body = new byte[length];
+        return input.readNBytes(body, 0, length) == length ? body : new byte[0];
+    }
+
+    static void verifyFrames(ByteBuffer frames) {
+        while (frames.hasRemaining()) {
+            int length = frames.remaining() >= HEADER_BYTES ? frames.getInt() : -1;
+            if (length < 0
+                    || length > frames.remaining() - Integer.BYTES
+                    || frames.getInt() != computeChecksum(frames.slice(frames.position(), length))) {
+                throw createCorruption();
+            }
+            frames.position(frames.position() + length);
+        }
+    }
+
+    private static SkyshardException createCorruption() {
+        return new SkyshardException(ErrorCode.CORRUPT_DATA, "a result frame is truncated or fails its checksum");
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,69 @@
+package org.skyshard.exchange.task;
+
+import com.google.common.primitives.Doubles;
+import org.skyshard.common.sky.Cone;
+import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.SkyPolygon;
+import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.plan.Literal;
+import org.skyshard.plan.Region;
+import org.skyshard.plan.ScanConstraint;
+import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.RowConstraint;
+
+/** Converts a plan's constraints to the storage layer's. */
+public final class RowConstraints {
+    private RowConstraints() {}
+
+    public static RowConstraint convert(ScanConstraint constraint) {
+        String table = constraint.getTable();
+        return switch (constraint.getKindCase()) {
+            case REGIONS ->
+                new RowConstraint.Regions(
+                        table,
+                        constraint.getRegions().getRegionsList().stream()
+                                .map(RowConstraints::convertRegion)
+                                .toList());
+            case IDS ->
+                new RowConstraint.Ids(
+                        table,
+                        constraint.getIds().getValuesList().stream()
+                                .filter(id -> id.getValueCase() != Literal.ValueCase.VALUE_NOT_SET)
+                                .mapToLong(RowConstraints::getKey)
+                                .distinct()
+                                .toArray());
+            case RANGE ->
+                new RowConstraint.Range(
+                        table,
+                        constraint.getRange().getColumn(),
+                        constraint.getRange().getMinimum(),
+                        constraint.getRange().getMaximum());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("the constraint on " + table + " has no kind");
+        };
+    }
+
+    private static long getKey(Literal id) {
+        return switch (id.getValueCase()) {
+            case LONG_VALUE -> IdKeys.getKey(id.getLongValue());
+            case STRING_VALUE -> IdKeys.getKey(id.getStringValue());
+            case BOOLEAN_VALUE, DOUBLE_VALUE, VALUE_NOT_SET ->
+                throw new IllegalArgumentException("an ID cannot be a " + id.getValueCase());
+        };
+    }
+
+    private static SkyRegion convertRegion(Region region) {
+        Region.CoordinateRange range = region.getRange();
+        return switch (region.getKindCase()) {
+            case CONE ->
+                new Cone(
+                        region.getCone().getRa(),
+                        region.getCone().getDec(),
+                        region.getCone().getRadius());
+            case POLYGON -> new SkyPolygon(Doubles.toArray(region.getPolygon().getCoordinatesList()));
+            case RANGE ->
+                new CoordinateRange(
+                        range.getMinimumRa(), range.getMaximumRa(), range.getMinimumDec(), range.getMaximumDec());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("the region has no kind");
+        };
+    }
+}

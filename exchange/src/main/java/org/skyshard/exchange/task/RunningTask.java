@@ -1,0 +1,254 @@
+package org.skyshard.exchange.task;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.PartialReader;
+import org.skyshard.exchange.partial.PartialWriter;
+import org.skyshard.exchange.partial.QueryScope;
+import org.skyshard.exchange.partial.UnreadablePartialException;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.plan.PlanCodec;
+import org.skyshard.plan.Stage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A task on the node that runs it: the executor's context, and the stream of events to the query's owner. A task is
+ * stopped by its last event or by cancellation, and sends nothing afterwards. Its runner calls {@link #finish} once,
+ * when no thread works for it any more. Thread-safe.
+ */
+public final class RunningTask implements FragmentContext {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
+    private static final long UNMEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long INTERACTIVE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+    private final TaskExecutor executor;
+    private final TaskRequest request;
+    private final Stage stage;
+    private final Consumer<TaskEvent> listener;
+    private final Runnable fencing = this::stopSupersededTask;
+    private final QueryScope scope;
+    private final long startNanos = System.nanoTime();
+    private volatile boolean stopped;
+    private volatile long eventNanos = startNanos;
+    private Runnable stopListener = () -> {};
+    private long inlineByteLimit;
+    /** An interactive task has one thread. */
+    private long cpuBaselineNanos = -1;
+
+    RunningTask(TaskExecutor executor, TaskRequest request, Consumer<TaskEvent> listener) {
+        this.executor = executor;
+        this.request = request;
+        this.stage = PlanCodec.parseStage(request.getStage());
+        this.listener = listener;
+        this.inlineByteLimit = request.getInlineByteLimit();
+        this.scope = executor.scopes.addTask(request.getQuery(), request.getInteractive(), fencing);
+    }
+
+    public TaskRequest getRequest() {
+        return request;
+    }
+
+    public Stage getStage() {
+        return stage;
+    }
+
+    /** Returns a new copy of the requested units. */
+    public RoaringBitmap getUnits() {
+        return UnitSets.decode(request.getUnits());
+    }
+
+    public PartialWriter createWriter() {
+        return new PartialWriter(scope);
+    }
+
+    public void sendPartial(PartialWriter writer, RoaringBitmap units, long executionNanos) {
+        sendEvent(createPartialEvent(writer, units, executionNanos));
+    }
+
+    /** Sends a partial as the task's last event, which saves a lookup one message. */
+    public void sendLastPartial(PartialWriter writer, RoaringBitmap units) {
+        stop(createPartialEvent(writer, units, System.nanoTime() - startNanos));
+    }
+
+    private TaskEvent.Builder createPartialEvent(PartialWriter writer, RoaringBitmap units, long executionNanos) {
+        long limit;
+        synchronized (this) {
+            limit = inlineByteLimit;
+            inlineByteLimit -= writer.getByteCount() <= limit ? writer.getByteCount() : 0;
+        }
+        Partial.Builder partial =
+                writer.seal(limit).setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
+        return TaskEvent.newBuilder().setPartial(partial);
+    }
+
+    /** Gives units back to the owner: with a failure if they cannot run here, or with the worker that should run them. */
+    public void returnUnits(RoaringBitmap units, @Nullable SkyshardException failure, String successorId) {
+        TaskEvent.ReturnedUnits.Builder returned = TaskEvent.ReturnedUnits.newBuilder()
+                .setUnits(UnitSets.encode(units))
+                .setSuccessorId(successorId);
+        if (failure != null) {
+            reportFailure(failure);
+            returned.setFailure(Failures.toMessage(failure));
+        }
+        sendEvent(TaskEvent.newBuilder().setReturned(returned));
+    }
+
+    public void fail(Throwable cause) {
+        SkyshardException failure = SkyshardException.classify(cause);
+        reportFailure(failure);
+        stop(
+                failure instanceof UnreadablePartialException unreadable
+                        ? TaskEvent.newBuilder().setUnreadablePartial(unreadable.getPartialName())
+                        : TaskEvent.newBuilder().setFailure(Failures.toMessage(failure)));
+    }
+
+    private void reportFailure(SkyshardException failure) {
+        executor.tables.reportFailure(request.getManifestHash(), failure);
+        if (stopped) {
+            return;
+        }
+        if (failure.getCode() == ErrorCode.INTERNAL) {
+            LOG.error(
+                    "stage {} of query {} failed",
+                    request.getStageId(),
+                    request.getQuery().getId(),
+                    failure);
+        } else if (failure.getCode().isRetryable()) {
+            LOG.warn(
+                    "stage {} of query {} failed: {}",
+                    request.getStageId(),
+                    request.getQuery().getId(),
+                    failure.getMessage());
+        }
+    }
+
+    public void finish(boolean nodeIdle) {
+        stop(TaskEvent.newBuilder().setIdle(nodeIdle));
+        executor.removeTask(this);
+        executor.scopes.removeTask(scope, fencing);
+    }
+
+    void cancel() {
+        stop(null);
+    }
+
+    private void stopSupersededTask() {
+        fail(new SkyshardException(ErrorCode.CONFLICT, "the query has a newer owner"));
+    }
+
+    /** Runs the listener when the task stops, or now if it has. */
+    public void setStopListener(Runnable newListener) {
+        synchronized (this) {
+            if (!stopped) {
+                stopListener = newListener;
+                return;
+            }
+        }
+        newListener.run();
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    public void recordProgress() {
+        executor.progressCount.increment();
+    }
+
+    void sendHeartbeat(long silenceNanos) {
+        if (System.nanoTime() - eventNanos > silenceNanos) {
+            sendEvent(TaskEvent.newBuilder());
+        }
+    }
+
+    private void stop(TaskEvent.@Nullable Builder lastEvent) {
+        Runnable action;
+        synchronized (this) {
+            if (stopped) {
+                return;
+            }
+            if (lastEvent != null) {
+                sendEvent(lastEvent.setLast(true));
+            }
+            stopped = true;
+            action = stopListener;
+        }
+        action.run();
+    }
+
+    private synchronized void sendEvent(TaskEvent.Builder event) {
+        if (!stopped) {
+            eventNanos = System.nanoTime();
+            listener.accept(event.setProgressCount(executor.progressCount.sum()).build());
+        }
+    }
+
+    @Override
+    public void checkCancelled() {
+        recordProgress();
+        if (request.getInteractive() && System.nanoTime() - startNanos > UNMEASURED_NANOS) {
+            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            cpuBaselineNanos = cpuBaselineNanos < 0 ? cpuNanos : cpuBaselineNanos;
+            if (cpuNanos - cpuBaselineNanos > INTERACTIVE_CPU_NANOS) {
+                stop(TaskEvent.newBuilder().setDemoted(true));
+            }
+        }
+        if (stopped) {
+            throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped");
+        }
+    }
+
+    @Override
+    public MemoryBudget getMemory() {
+        return scope.getMemory();
+    }
+
+    @Override
+    public Path createSpillFile() {
+        return scope.createTemporaryPath();
+    }
+
+    @Override
+    public void reserveDisk(long bytes) {
+        scope.reserveDisk(bytes);
+    }
+
+    @Override
+    public TableData getTable(String table) {
+        return executor.tables.getTable(request, table);
+    }
+
+    @Override
+    public int getIdColumn(String table) {
+        return executor.tables.getIdColumn(request, table);
+    }
+
+    @Override
+    public BatchSource openInput(int stageId, int partition) {
+        return new PartialReader(
+                executor.getFetcher(),
+                request.getQuery().getId(),
+                request.getInputsOrThrow(stageId).getPartialsList(),
+                partition);
+    }
+
+    @Override
+    public boolean isGatherOutput(int stageId) {
+        return !request.getInputsOrThrow(stageId).getPartitioned();
+    }
+}

@@ -1,0 +1,16 @@
+package org.skyshard.exchange.task;
+
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.exchange.protocol.TaskRequest;
+
+/** The tables that a node can scan outside chunks: replicated ones on a worker, attached ones on a coordinator. */
+public interface TableProvider {
+    TableData getTable(TaskRequest request, String table);
+
+    /** Returns the index of a partitioned table's ID column, or of a child table's parent ID column. */
+    int getIdColumn(TaskRequest request, String table);
+
+    /** Receives each failure of a task, so that a damaged file can be repaired. */
+    default void reportFailure(String manifestHash, SkyshardException failure) {}
+}

@@ -1,0 +1,167 @@
+package org.skyshard.exchange.task;
+
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.partial.PartialFetcher;
+import org.skyshard.exchange.partial.PartialWriter;
+import org.skyshard.exchange.partial.QueryScopes;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.executor.Fragment;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.Fragments;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Stage;
+
+/**
+ * Runs the tasks that a node receives. Interactive tasks have their own threads. Each other task gets threads of lower
+ * priority that the operating system shares out, so that a long merge delays no short one.
+ */
+public final class TaskExecutor implements AutoCloseable {
+    private static final long HEARTBEAT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    final QueryScopes scopes;
+    final TableProvider tables;
+    final LongAdder progressCount = new LongAdder();
+    private final ChunkTaskRunner chunkRunner;
+    private final PartialFetcher fetcher;
+    private final int unitThreadCount;
+    private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
+    private final ExecutorService interactiveThreads;
+    private final ExecutorService stageThreads =
+            Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(ExecutionThreads.createInteractiveFactory("heartbeat"));
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public TaskExecutor(NodeRuntime runtime, TableProvider tables, ChunkTaskRunner chunkRunner) {
+        int coreCount = runtime.getConfiguration().coreCount();
+        this.scopes = new QueryScopes(runtime.getConfiguration(), runtime.getLocalNode(), runtime.getFileStore());
+        this.tables = tables;
+        this.chunkRunner = chunkRunner;
+        this.fetcher = new PartialFetcher(runtime, scopes);
+        // Each concurrent unit needs a useful share of the query's memory.
+        this.unitThreadCount = Math.clamp(runtime.getConfiguration().memoryBytes() >>> 28, 1, coreCount);
+        this.interactiveThreads = Executors.newFixedThreadPool(
+                2 * coreCount + 4, ExecutionThreads.createInteractiveFactory("interactive"));
+        timer.scheduleWithFixedDelay(
+                () -> tasks.forEach(task -> task.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)),
+                500,
+                500,
+                TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(() -> stageThreads.execute(scopes::removeExpiredScopes), 30, 30, TimeUnit.SECONDS);
+        runtime.getCounters().registerGauge("running_tasks", tasks::size);
+        runtime.getCounters().registerGauge("open_queries", scopes::getScopeCount);
+        runtime.getCounters().registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
+    }
+
+    /** Returns the action that cancels the task. The listener must not block; it is called by one thread at a time. */
+    public Runnable startTask(TaskRequest request, Consumer<TaskEvent> listener) {
+        RunningTask task;
+        try {
+            if (request.getPlanFormatVersion() != PlanTypes.FORMAT_VERSION) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the plan has format version " + request.getPlanFormatVersion() + ", expected "
+                                + PlanTypes.FORMAT_VERSION);
+            }
+            task = new RunningTask(this, request, listener);
+        } catch (SkyshardException e) {
+            listener.accept(TaskEvent.newBuilder()
+                    .setFailure(Failures.toMessage(e))
+                    .setLast(true)
+                    .build());
+            return () -> {};
+        }
+        tasks.add(task);
+        (request.getInteractive() ? interactiveThreads : stageThreads).execute(() -> runTask(task));
+        return task::cancel;
+    }
+
+    private void runTask(RunningTask task) {
+        Stage stage = task.getStage();
+        Fragment fragment = null;
+        try {
+            task.checkCancelled();
+            fragment = Fragments.compile(stage, task);
+            fragment.prepare();
+            if (stage.getKind() == Stage.Kind.CHUNKS) {
+                chunkRunner.runTask(task, fragment);
+                return;
+            }
+            runUnits(task, fragment);
+        } catch (RuntimeException | Error e) {
+            task.fail(e);
+        }
+        if (fragment != null) {
+            fragment.close();
+        }
+        task.finish(false);
+    }
+
+    private void runUnits(RunningTask task, Fragment fragment) {
+        RoaringBitmap units = task.getUnits();
+        PrimitiveIterator.OfInt remainingUnits = units.stream().iterator();
+        int threadCount = task.getRequest().getInteractive() ? 1 : Math.min(unitThreadCount, units.getCardinality());
+        CompletableFuture<?>[] otherThreads = new CompletableFuture<?>[threadCount - 1];
+        for (int i = 0; i < otherThreads.length; i++) {
+            otherThreads[i] =
+                    CompletableFuture.runAsync(() -> runRemainingUnits(task, fragment, remainingUnits), stageThreads);
+        }
+        runRemainingUnits(task, fragment, remainingUnits);
+        CompletableFuture.allOf(otherThreads).join();
+    }
+
+    private static void runRemainingUnits(RunningTask task, Fragment fragment, PrimitiveIterator.OfInt units) {
+        while (!task.isStopped()) {
+            int unit;
+            synchronized (units) {
+                if (!units.hasNext()) {
+                    return;
+                }
+                unit = units.nextInt();
+            }
+            long startNanos = System.nanoTime();
+            try (PartialWriter writer = task.createWriter();
+                    FragmentInstance instance = fragment.createInstance(writer)) {
+                instance.executeUnit(unit);
+                instance.flush();
+                task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
+            } catch (RuntimeException | Error e) {
+                task.fail(e);
+            }
+        }
+    }
+
+    void removeTask(RunningTask task) {
+        tasks.remove(task);
+    }
+
+    public QueryScopes getScopes() {
+        return scopes;
+    }
+
+    public PartialFetcher getFetcher() {
+        return fetcher;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        interactiveThreads.shutdownNow();
+        stageThreads.shutdownNow();
+    }
+}

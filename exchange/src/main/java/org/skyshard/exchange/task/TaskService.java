@@ -1,0 +1,92 @@
+package org.skyshard.exchange.task;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.Iterator;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.exchange.protocol.Frames;
+import org.skyshard.exchange.protocol.LeaseRequest;
+import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.exchange.protocol.ReadPartialRequest;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TaskServiceGrpc;
+
+/** The RPC interface of a {@link TaskExecutor}. */
+public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
+    private final TaskExecutor executor;
+
+    public TaskService(TaskExecutor executor) {
+        this.executor = executor;
+    }
+
+    /** Events are queued without flow control: the request's inline limit bounds their size. */
+    @Override
+    public void executeTask(TaskRequest request, StreamObserver<TaskEvent> observer) {
+        Runnable[] cancellation = new Runnable[1];
+        // gRPC calls the handler only after this method has returned.
+        ((ServerCallStreamObserver<TaskEvent>) observer).setOnCancelHandler(() -> cancellation[0].run());
+        cancellation[0] = executor.startTask(request, event -> {
+            observer.onNext(event);
+            if (event.getLast()) {
+                observer.onCompleted();
+            }
+        });
+    }
+
+    @Override
+    public void readPartial(ReadPartialRequest request, StreamObserver<Frames> observer) {
+        ServerCallStreamObserver<Frames> call = (ServerCallStreamObserver<Frames>) observer;
+        call.setOnCancelHandler(() -> {});
+        try {
+            call.setOnReadyHandler(new FrameSender(
+                    call,
+                    executor.getScopes()
+                            .getFile(request.getQueryId(), request.getName())
+                            .readPartition(request.getPartition())));
+        } catch (RuntimeException e) {
+            call.onError(RpcErrors.toStatusException(e));
+        }
+    }
+
+    @Override
+    public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            request.getRenewedList().forEach(executor.getScopes()::renewLease);
+            request.getReleasedList().forEach(executor.getScopes()::release);
+            return LeaseResponse.newBuilder()
+                    .setEpochMillis(System.currentTimeMillis())
+                    .build();
+        });
+    }
+
+    /** Sends while the transport accepts data, and holds no thread while the reader stalls. */
+    private static final class FrameSender implements Runnable {
+        private final ServerCallStreamObserver<Frames> call;
+        private final Iterator<ByteString> frames;
+        private boolean finished;
+
+        FrameSender(ServerCallStreamObserver<Frames> call, Iterator<ByteString> frames) {
+            this.call = call;
+            this.frames = frames;
+        }
+
+        @Override
+        public void run() {
+            try {
+                while (!finished && call.isReady()) {
+                    finished = !frames.hasNext();
+                    if (finished) {
+                        call.onCompleted();
+                    } else {
+                        call.onNext(Frames.newBuilder().setData(frames.next()).build());
+                    }
+                }
+            } catch (RuntimeException e) {
+                finished = true;
+                call.onError(RpcErrors.toStatusException(e));
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.skyshard.worker;
+
+import com.google.common.primitives.Longs;
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.QueryScopes;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.exchange.protocol.ChunkRowsList;
+import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.protocol.PersistPartialRequest;
+import org.skyshard.exchange.protocol.PersistPartialResponse;
+import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.protocol.YieldResponse;
+import org.skyshard.storage.RowLocation;
+import org.skyshard.worker.convoy.ConvoyScheduler;
+
+/** The RPCs that only workers serve. */
+final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
+    private final WorkerStorage storage;
+    private final ConvoyScheduler convoys;
+    private final QueryScopes scopes;
+    private final FileStore fileStore;
+
+    ChunkService(WorkerStorage storage, ConvoyScheduler convoys, QueryScopes scopes, FileStore fileStore) {
+        this.storage = storage;
+        this.convoys = convoys;
+        this.scopes = scopes;
+        this.fileStore = fileStore;
+    }
+
+    @Override
+    public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            Map<Integer, ChunkRows.Builder> chunks = new TreeMap<>();
+            for (RowLocation location : storage.findRows(
+                    request.getManifestHash(), request.getTable(), Longs.toArray(request.getKeysList()))) {
+                chunks.computeIfAbsent(
+                                location.chunkId(),
+                                chunk -> ChunkRows.newBuilder().setChunk(chunk))
+                        .addRows(location.row());
+            }
+            ChunkRowsList.Builder response = ChunkRowsList.newBuilder();
+            chunks.values().forEach(response::addChunks);
+            return response.build();
+        });
+    }
+
+    @Override
+    public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            convoys.yieldChunks(
+                    request.getManifestHash(), UnitSets.decode(request.getChunks()), request.getSuccessorId());
+            return YieldResponse.getDefaultInstance();
+        });
+    }
+
+    /** Links the file instead of moving it, so that the partial stays readable if the job has to try again. */
+    @Override
+    public void persistPartial(PersistPartialRequest request, StreamObserver<PersistPartialResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            Path link = Files.createLink(
+                    fileStore.createTemporaryPath(),
+                    scopes.getFile(request.getQueryId(), request.getName()).verifyFrames());
+            FileInfo file = fileStore.commitFile(link, request.getFileName());
+            return PersistPartialResponse.newBuilder()
+                    .setSizeBytes(file.sizeBytes())
+                    .setChecksum(file.checksum())
+                    .build();
+        });
+    }
+}

@@ -1,0 +1,21 @@
+package org.skyshard.worker.convoy;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** {@code chunkVisits} counts reads of a chunk; {@code chunkExecutions} counts each query that such a read served. */
+public record ConvoyCounters(
+        LongAdder chunkVisits,
+        LongAdder chunkExecutions,
+        LongAdder yieldedChunks,
+        LongAdder outlierTasks,
+        LongAdder scanNanos) {
+    public static ConvoyCounters create(Function<String, LongAdder> registry) {
+        return new ConvoyCounters(
+                registry.apply("chunk_visits"),
+                registry.apply("chunk_executions"),
+                registry.apply("yielded_chunks"),
+                registry.apply("outlier_tasks"),
+                registry.apply("scan_nanos"));
+    }
+}

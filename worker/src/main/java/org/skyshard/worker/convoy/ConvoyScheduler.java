@@ -1,0 +1,325 @@
+package org.skyshard.worker.convoy;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.exchange.task.ExecutionThreads;
+import org.skyshard.exchange.task.RunningTask;
+import org.skyshard.executor.Fragment;
+import org.skyshard.worker.convoy.ChunkLoader.LoadedChunk;
+
+/**
+ * Runs all of a worker's scans as convoys. Loader threads read chunks ahead of the scan threads, which take one slice
+ * at a time from the convoy that has had the least of its share of processor time.
+ *
+ * <p>One lock guards all scheduling state. Reading, executing, sealing and sending happen outside it.
+ */
+public final class ConvoyScheduler implements AutoCloseable {
+    private static final int MAXIMUM_TIER = 2;
+
+    private record SliceWork(ChunkVisit visit, LoadedChunk chunk, Slice slice) {}
+
+    private final ConvoySettings settings;
+    private final ConvoyCounters counters;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition sliceReady = lock.newCondition();
+    private final Map<Convoy.Key, Convoy> convoys = new LinkedHashMap<>();
+    private final ExecutorService backgroundThreads =
+            Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("convoy-io"));
+    private final ExecutorService scanThreads;
+    private final TaskCompleter completer = new TaskCompleter(this::isIdle);
+    private double virtualNanos;
+    private int unsharedConvoyCount;
+
+    public ConvoyScheduler(ConvoySettings settings, ConvoyCounters counters) {
+        this.settings = settings;
+        this.counters = counters;
+        this.scanThreads =
+                Executors.newFixedThreadPool(settings.threadCount(), ExecutionThreads.createBulkFactory("scan"));
+        for (int i = 0; i < settings.threadCount(); i++) {
+            int threadIndex = i;
+            scanThreads.execute(() -> runScanThread(threadIndex));
+        }
+    }
+
+    /** Adds a task to its convoy, and takes ownership of its prepared fragment. */
+    public void attach(RunningTask running, Fragment fragment, ChunkLoader loader) {
+        ScanTask task = new ScanTask(running, fragment, loader);
+        String sliceTable = task.stage.getSliceTable();
+        runLocked(() -> joinConvoy(
+                task,
+                new Convoy.Key(
+                        running.getRequest().getManifestHash(),
+                        sliceTable,
+                        task.columns.includesChildOf(sliceTable),
+                        settings.sharing() ? 0 : --unsharedConvoyCount)));
+        running.setStopListener(() -> runLocked(() -> detach(task)));
+    }
+
+    /** Gives up, for all queries together, some of the chunks of which the successor has a replica. */
+    public void yieldChunks(String manifestHash, RoaringBitmap candidates, String successorId) {
+        runLocked(() -> {
+            for (Convoy convoy : List.copyOf(convoys.values())) {
+                if (convoy.key.manifestHash().equals(manifestHash)) {
+                    RoaringBitmap chunks = convoy.selectYieldedChunks(candidates);
+                    counters.yieldedChunks().add(chunks.getCardinality());
+                    List.copyOf(convoy.tasks)
+                            .forEach(task ->
+                                    yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), successorId));
+                }
+            }
+        });
+    }
+
+    private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId) {
+        if (chunks.isEmpty()) {
+            return;
+        }
+        task.pendingChunks.andNot(chunks);
+        task.referenceCount.incrementAndGet();
+        backgroundThreads.execute(() -> completer.returnChunks(task, chunks, null, successorId));
+        if (task.pendingChunks.isEmpty()) {
+            detach(task);
+        }
+    }
+
+    private void joinConvoy(ScanTask task, Convoy.Key key) {
+        Convoy convoy = convoys.computeIfAbsent(key, _ -> new Convoy(key, settings.threadCount()));
+        convoy.tasks.add(task);
+        task.convoy = convoy;
+        beginVisits(convoy);
+    }
+
+    /** Removes a task that needs no further visit. It ends when its open partials have. */
+    private void detach(ScanTask task) {
+        Convoy convoy = task.convoy;
+        if (convoy == null) {
+            return;
+        }
+        task.convoy = null;
+        convoy.tasks.remove(task);
+        removeIfUnused(convoy);
+        OpenPartial partial = task.closePartial();
+        if (partial != null) {
+            backgroundThreads.execute(() -> completer.sealPartial(partial));
+        }
+        if (task.referenceCount.decrementAndGet() == 0) {
+            backgroundThreads.execute(() -> completer.finishTask(task));
+        }
+    }
+
+    private void removeIfUnused(Convoy convoy) {
+        if (convoy.tasks.isEmpty() && convoy.openVisitCount == 0) {
+            convoys.remove(convoy.key, convoy);
+        }
+    }
+
+    private void beginVisits(Convoy convoy) {
+        while (!convoy.tasks.isEmpty() && hasReadAheadCapacity(convoy)) {
+            ChunkVisit visit = convoy.beginVisit();
+            for (OpenPartial rider : visit.riders) {
+                if (rider.task.pendingChunks.isEmpty()) {
+                    detach(rider.task);
+                }
+            }
+            backgroundThreads.execute(() -> loadChunk(visit));
+        }
+    }
+
+    /** A deeper queue would delay newly attached tasks, since a visit's riders are fixed when its read begins. */
+    private boolean hasReadAheadCapacity(Convoy convoy) {
+        int queuedSliceCount = 0;
+        for (ChunkVisit visit : convoy.readyVisits) {
+            queuedSliceCount += Objects.requireNonNull(visit.loaded).slices().size() - visit.startedSliceCount;
+        }
+        int visitCount = convoy.loadingVisitCount + convoy.readyVisits.size();
+        return convoy.openVisitCount < 2
+                || convoy.openByteCount < settings.readAheadBytes()
+                        && (visitCount < 2
+                                || convoy.loadingVisitCount + queuedSliceCount < 2 * settings.threadCount()
+                                        && convoy.loadingVisitCount < settings.threadCount());
+    }
+
+    private void loadChunk(ChunkVisit visit) {
+        Convoy convoy = visit.convoy;
+        try {
+            visit.loaded = visit.getLoader().load(visit.chunk, convoy.key.sliceTable(), visit.columns);
+        } catch (RuntimeException | Error e) {
+            visit.failure = SkyshardException.classify(e);
+        }
+        LoadedChunk loaded = visit.loaded;
+        boolean executable = loaded != null && !loaded.slices().isEmpty();
+        runLocked(() -> {
+            convoy.loadingVisitCount--;
+            if (executable) {
+                // A convoy that waited for the disk or for tasks gains no credit.
+                convoy.virtualNanos = Math.max(convoy.virtualNanos, virtualNanos);
+                convoy.readyVisits.add(visit);
+                sliceReady.signal();
+                beginVisits(convoy);
+            }
+        });
+        if (!executable) {
+            finishVisit(visit);
+        }
+    }
+
+    private void runScanThread(int threadIndex) {
+        SliceRunner runner = new SliceRunner(threadIndex);
+        try {
+            while (true) {
+                SliceWork work = takeSlice();
+                long startNanos = System.nanoTime();
+                SkyshardException failure =
+                        runner.executeSlice(work.visit(), work.chunk().data(), work.slice());
+                long nanos = System.nanoTime() - startNanos;
+                counters.scanNanos().add(nanos);
+                if (finishSlice(work, runner, nanos, failure)) {
+                    finishVisit(work.visit());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private SliceWork takeSlice() throws InterruptedException {
+        lock.lockInterruptibly();
+        try {
+            Convoy convoy = selectConvoy();
+            while (convoy == null) {
+                sliceReady.await();
+                convoy = selectConvoy();
+            }
+            virtualNanos = Math.max(virtualNanos, convoy.virtualNanos);
+            ChunkVisit visit = convoy.readyVisits.element();
+            LoadedChunk chunk = Objects.requireNonNull(visit.loaded);
+            Slice slice = chunk.slices().get(visit.startedSliceCount++);
+            if (visit.startedSliceCount == chunk.slices().size()) {
+                convoy.readyVisits.remove();
+            }
+            beginVisits(convoy);
+            if (selectConvoy() != null) {
+                sliceReady.signal();
+            }
+            return new SliceWork(visit, chunk, slice);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private @Nullable Convoy selectConvoy() {
+        Convoy selected = null;
+        for (Convoy convoy : convoys.values()) {
+            if (!convoy.readyVisits.isEmpty() && (selected == null || convoy.virtualNanos < selected.virtualNanos)) {
+                selected = convoy;
+            }
+        }
+        return selected;
+    }
+
+    /** Returns true if this was the visit's last slice. */
+    private boolean finishSlice(SliceWork work, SliceRunner runner, long nanos, @Nullable SkyshardException failure) {
+        ChunkVisit visit = work.visit();
+        lock.lock();
+        try {
+            runner.chargeTasks();
+            visit.convoy.virtualNanos += nanos / getWeight(visit.convoy);
+            if (failure != null) {
+                visit.failure = failure;
+            }
+            return ++visit.finishedSliceCount == work.chunk().slices().size();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Ordinary convoys share the processors equally. Outliers get the share that their number of tasks would have. */
+    private double getWeight(Convoy convoy) {
+        if (convoy.key.tier() <= 0) {
+            return 1;
+        }
+        int taskCount =
+                convoys.values().stream().mapToInt(other -> other.tasks.size()).sum();
+        return Math.min(1, 2.0 * (convoy.tasks.size() + 1) / (taskCount + 1));
+    }
+
+    private void finishVisit(ChunkVisit visit) {
+        if (visit.loaded != null) {
+            visit.loaded.release().run();
+        }
+        SkyshardException failure = visit.failure;
+        counters.chunkVisits().increment();
+        counters.chunkExecutions().add(visit.riders.size());
+        if (failure != null) {
+            for (OpenPartial rider : visit.riders) {
+                rider.task.referenceCount.incrementAndGet();
+                completer.returnChunks(rider.task, RoaringBitmap.bitmapOf(visit.chunk), failure, "");
+            }
+        }
+        List<OpenPartial> completePartials = new ArrayList<>();
+        runLocked(() -> {
+            for (OpenPartial rider : visit.riders) {
+                if (failure != null) {
+                    rider.chunks.remove(visit.chunk);
+                    rider.invalid |= visit.startedSliceCount > 0;
+                }
+                rider.closed |= rider.invalid || rider.task.isSealDue(rider);
+                if (--rider.unfinishedVisitCount == 0 && rider.closed) {
+                    completePartials.add(rider);
+                }
+            }
+            Convoy convoy = visit.convoy;
+            convoy.finishVisit(visit);
+            splitOffOutlier(convoy);
+            beginVisits(convoy);
+            removeIfUnused(convoy);
+        });
+        completePartials.forEach(completer::sealPartial);
+    }
+
+    private void splitOffOutlier(Convoy convoy) {
+        Convoy.Key key = convoy.key;
+        ScanTask outlier = key.tier() < MAXIMUM_TIER ? convoy.findOutlier() : null;
+        if (outlier != null) {
+            counters.outlierTasks().increment();
+            convoy.tasks.remove(outlier);
+            joinConvoy(
+                    outlier, new Convoy.Key(key.manifestHash(), key.sliceTable(), key.readsChildren(), key.tier() + 1));
+        }
+    }
+
+    private boolean isIdle() {
+        lock.lock();
+        try {
+            return convoys.values().stream().allMatch(convoy -> convoy.tasks.isEmpty());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runLocked(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        scanThreads.shutdownNow();
+        backgroundThreads.shutdownNow();
+    }
+}

@@ -1,0 +1,10 @@
+package org.skyshard.worker.convoy;
+
+/**
+ * The resources of a worker's convoys.
+ *
+ * @param readAheadBytes the size of the loaded chunks that one convoy may hold; it may always hold two
+ * @param sharing whether queries share convoys. Turning it off only serves to measure what sharing gains: see
+ *     journal/convoy-policy.md.
+ */
+public record ConvoySettings(int threadCount, long readAheadBytes, boolean sharing) {}

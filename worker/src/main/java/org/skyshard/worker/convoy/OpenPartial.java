@@ -1,0 +1,63 @@
+package org.skyshard.worker.convoy;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.partial.PartialWriter;
+import org.skyshard.executor.Fragment;
+import org.skyshard.executor.FragmentInstance;
+
+/**
+ * The chunks that a scan is folding into its next partial result, with one fragment instance for each scan thread.
+ * The non-final fields and {@code chunks} are guarded by the scheduler's lock. Instance i belongs to thread i while a
+ * visit is unfinished.
+ */
+final class OpenPartial {
+    final ScanTask task;
+    final PartialWriter writer;
+    final RoaringBitmap chunks = new RoaringBitmap();
+    final long openNanos = System.nanoTime();
+    final AtomicLong executionNanos = new AtomicLong();
+    int unfinishedVisitCount;
+    /** Set when no further chunk may join. */
+    boolean closed;
+    /** Set when a chunk failed after its first slice began, so that the state includes part of it. */
+    boolean invalid;
+
+    private final Fragment fragment;
+    private final @Nullable FragmentInstance[] instances;
+
+    OpenPartial(ScanTask task, Fragment fragment, PartialWriter writer, int threadCount) {
+        this.task = task;
+        this.fragment = fragment;
+        this.writer = writer;
+        this.instances = new FragmentInstance[threadCount];
+    }
+
+    FragmentInstance getInstance(int threadIndex) {
+        FragmentInstance instance = instances[threadIndex];
+        if (instance == null) {
+            instance = fragment.createInstance(writer);
+            instances[threadIndex] = instance;
+        }
+        return instance;
+    }
+
+    void flush() {
+        for (FragmentInstance instance : instances) {
+            if (instance != null) {
+                instance.flush();
+            }
+        }
+    }
+
+    /** Frees the operators, and the payload unless it was sealed. */
+    void close() {
+        for (FragmentInstance instance : instances) {
+            if (instance != null) {
+                instance.close();
+            }
+        }
+        writer.close();
+    }
+}

@@ -1,0 +1,82 @@
+package org.skyshard.worker.convoy;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.task.RunningTask;
+import org.skyshard.executor.Fragment;
+import org.skyshard.plan.Stage;
+
+/** One query's share of the convoys: the chunks that it still needs here. Guarded by the scheduler's lock. */
+final class ScanTask {
+    /** Sealing bounds the work that a failure repeats; sealing less often with age bounds the number of partials. */
+    private static final long MINIMUM_SEAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int AGE_PER_SEAL_INTERVAL = 20;
+    private static final long MAXIMUM_PARTIAL_BYTES = 128 << 20;
+
+    final RunningTask running;
+    final Stage stage;
+    final ColumnSet columns;
+    final RoaringBitmap pendingChunks;
+    final ChunkLoader loader;
+    /** One for the pending chunks, one for each open partial and one for each unsent notice. Zero ends the task. */
+    final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    final Fragment fragment;
+    /** Null once no chunk is pending. */
+    @Nullable
+    Convoy convoy;
+
+    long executionNanos;
+    long visitedRowCount;
+    private final long startNanos = System.nanoTime();
+    private @Nullable OpenPartial openPartial;
+
+    ScanTask(RunningTask running, Fragment fragment, ChunkLoader loader) {
+        this.running = running;
+        this.stage = running.getStage();
+        this.columns = ColumnSet.collect(stage);
+        this.pendingChunks = running.getUnits();
+        this.fragment = fragment;
+        this.loader = loader;
+    }
+
+    /** Moves a pending chunk into the open partial, which it returns. */
+    OpenPartial beginChunk(int chunk, int threadCount) {
+        OpenPartial partial = openPartial;
+        if (partial == null || partial.closed) {
+            partial = new OpenPartial(this, fragment, running.createWriter(), threadCount);
+            referenceCount.incrementAndGet();
+            openPartial = partial;
+        }
+        pendingChunks.remove(chunk);
+        partial.chunks.add(chunk);
+        partial.unfinishedVisitCount++;
+        return partial;
+    }
+
+    boolean isSealDue(OpenPartial partial) {
+        long nanos = System.nanoTime();
+        return nanos - partial.openNanos > Math.max(MINIMUM_SEAL_NANOS, (nanos - startNanos) / AGE_PER_SEAL_INTERVAL)
+                || partial.writer.getByteCount() > MAXIMUM_PARTIAL_BYTES
+                || stage.hasRowLimit();
+    }
+
+    /** Closes the open partial, and returns it if no visit remains to seal it. */
+    @Nullable
+    OpenPartial closePartial() {
+        OpenPartial partial = openPartial;
+        openPartial = null;
+        if (partial == null || partial.closed) {
+            return null;
+        }
+        partial.closed = true;
+        return partial.unfinishedVisitCount == 0 ? partial : null;
+    }
+
+    double getNanosPerRow() {
+        return (double) executionNanos / Math.max(1, visitedRowCount);
+    }
+}
