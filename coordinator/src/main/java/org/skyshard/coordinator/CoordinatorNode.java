@@ -16,6 +16,7 @@ import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.SynchronousQueries;
+import org.skyshard.coordinator.release.ReleaseService;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
@@ -27,6 +28,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final QueryPreparer preparer;
     private final SynchronousQueries queries;
     private final JobManager jobs;
+    private final ReleaseService releases;
     private final List<PeriodicTask> periodicTasks;
 
     public CoordinatorNode(NodeRuntime runtime) {
@@ -43,6 +45,7 @@ public final class CoordinatorNode implements AutoCloseable {
         QueryRunner runner = new QueryRunner(runtime, health, localExecutor, attachedTables, leases, admission);
         this.queries = new SynchronousQueries(runtime, preparer, runner, leases, localExecutor.getFetcher());
         this.jobs = new JobManager(runtime, clock, preparer, runner, leases, localExecutor.getFetcher());
+        this.releases = new ReleaseService(runtime);
         this.periodicTasks = List.of(
                 new PeriodicTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
                 new PeriodicTask("lease renewal", QueryScopes.LEASE_DURATION.dividedBy(8), leases::renewAll),
@@ -83,12 +86,17 @@ public final class CoordinatorNode implements AutoCloseable {
         return queries;
     }
 
+    public ReleaseService getReleaseService() {
+        return releases;
+    }
+
     public JobService getJobService() {
         return jobs;
     }
 
     @Override
     public void close() {
+        releases.close();
         jobs.close();
         periodicTasks.forEach(PeriodicTask::close);
         localExecutor.close();

@@ -6,6 +6,7 @@ import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
 import org.skyshard.executor.Fragment;
+import org.skyshard.ingest.IngestService;
 import org.skyshard.worker.convoy.ConvoyCounters;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 import org.skyshard.worker.convoy.ConvoySettings;
@@ -17,6 +18,7 @@ public final class WorkerNode implements AutoCloseable {
     private final ConvoyScheduler convoys;
     private final LookupRunner lookups;
     private final TaskExecutor executor;
+    private final IngestService ingest;
 
     public WorkerNode(NodeRuntime runtime) {
         NodeConfiguration configuration = runtime.getConfiguration();
@@ -30,6 +32,7 @@ public final class WorkerNode implements AutoCloseable {
                 ConvoyCounters.create(runtime.getCounters()::getCounter));
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(runtime, storage, this::runChunkTask);
+        this.ingest = new IngestService(runtime);
     }
 
     private void runChunkTask(RunningTask task, Fragment fragment) {
@@ -43,11 +46,13 @@ public final class WorkerNode implements AutoCloseable {
 
     public void start() {
         runtime.addService(new TaskService(executor));
+        runtime.addService(ingest);
         runtime.addService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
     }
 
     @Override
     public void close() {
+        ingest.close();
         executor.close();
         convoys.close();
         storage.close();

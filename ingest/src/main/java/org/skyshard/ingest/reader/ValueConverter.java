@@ -55,32 +55,30 @@ final class ValueConverter {
             builder.appendNull();
             return true;
         }
-        switch (column.type()) {
-            case BOOLEAN -> {
-                return tryAppendObject(TextValues.parseBoolean(text));
-            }
+        return switch (column.type()) {
+            case BOOLEAN -> tryAppendObject(TextValues.parseBoolean(text));
             case TIMESTAMP -> {
                 LocalDateTime time = TextValues.parseTimestamp(text);
-                return time != null && tryAppend(time);
+                yield time != null && tryAppend(time);
             }
-            case REAL, DOUBLE -> {
-                if (TextValues.isNumber(text)) {
-                    double value = TextValues.parseNumber(text, column.type());
-                    builder.appendDouble(value);
-                    return Double.isFinite(value);
-                }
-                return TextValues.isInfinity(text)
-                        && tryAppendObject(text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
-            }
-            default -> {
-                if (TextValues.inferType(text) == DataType.BIGINT) {
-                    return tryAppendInteger(Long.parseLong(text));
-                }
-                return text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
-                        && TextValues.isNumber(text)
-                        && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
-            }
+            case REAL, DOUBLE -> tryAppendFloatingPoint(text);
+            default ->
+                TextValues.inferType(text) == DataType.BIGINT
+                        ? tryAppendInteger(Long.parseLong(text))
+                        : text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
+                                && TextValues.isNumber(text)
+                                && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
+        };
+    }
+
+    private boolean tryAppendFloatingPoint(String text) {
+        if (TextValues.isNumber(text)) {
+            double value = TextValues.parseNumber(text, column.type());
+            builder.appendDouble(value);
+            return Double.isFinite(value);
         }
+        return TextValues.isInfinity(text)
+                && tryAppendObject(text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
     }
 
     private boolean tryAppendNumber(Number number) {

@@ -1,0 +1,126 @@
+package org.skyshard.cli.release;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.coordinator.release.LoadStatus;
+import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.tap.admin.ReleaseRoutes;
+import org.skyshard.tap.http.Json;
+
+/** A client of one coordinator's release API. Thread-safe; failures are those of {@link TapClient}. */
+public final class ReleaseClient implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final TapClient client;
+
+    public ReleaseClient(String url) {
+        client = new TapClient(url);
+    }
+
+    /** Loads files, and returns once the release is staged. */
+    public LoadStatus loadRelease(LoadRequest request, Consumer<LoadStatus> progressListener) {
+        return waitForLoad(sendRequest("POST", "/admin/loads", request, LoadStatus.class), progressListener);
+    }
+
+    /** Generates a catalog, and returns once the release is staged. */
+    public LoadStatus generateRelease(GenerateRequest request, Consumer<LoadStatus> progressListener) {
+        return waitForLoad(sendRequest("POST", "/admin/generations", request, LoadStatus.class), progressListener);
+    }
+
+    public List<ReleaseStatus> listReleases() {
+        return List.of(sendRequest("GET", "/admin/releases", null, ReleaseStatus[].class));
+    }
+
+    public ReleaseContents.Summary getSummary(String name) {
+        return sendRequest("GET", getPath(name), null, ReleaseContents.Summary.class);
+    }
+
+    public List<ReleaseContents.Chunk> listChunks(String name) {
+        return List.of(sendRequest("GET", getPath(name) + "/chunks", null, ReleaseContents.Chunk[].class));
+    }
+
+    public void publishRelease(String name) {
+        client.sendJson("POST", getPath(name) + "/publish", "");
+    }
+
+    /** Returns one line for each problem. */
+    public List<String> verifyRelease(String name) {
+        return sendRequest("POST", getPath(name) + "/verify", null, ReleaseRoutes.Verification.class)
+                .problems();
+    }
+
+    /** Returns false if the release is deleted only after the queries that use it. */
+    public boolean dropRelease(String name) {
+        return sendRequest("DELETE", getPath(name), null, ReleaseRoutes.Deletion.class)
+                .deleted();
+    }
+
+    ReleaseContents.Export planExport(String name) {
+        return sendRequest("GET", getPath(name) + "/export", null, ReleaseContents.Export.class);
+    }
+
+    InputStream openFile(String name, ReleaseContents.ExportFile file) {
+        return client.sendRequest(client.createRequest(
+                        getPath(name) + "/export/" + encodeSegment(file.table()) + "/" + file.chunk()))
+                .body();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private LoadStatus waitForLoad(LoadStatus initialStatus, Consumer<LoadStatus> progressListener) {
+        LoadStatus status = initialStatus;
+        while (status.state() == LoadStatus.State.RUNNING) {
+            progressListener.accept(status);
+            try {
+                Thread.sleep(POLL_INTERVAL);
+                status = sendRequest("GET", "/admin/loads/" + encodeSegment(status.release()), null, LoadStatus.class);
+            } catch (InterruptedException | SkyshardException e) {
+                SkyshardException failure = SkyshardException.classify(e);
+                throw new SkyshardException(
+                        failure.getCode(),
+                        failure.getMessage() + "; repeat the command, with any coordinator, to resume the load",
+                        e);
+            }
+        }
+        if (status.errorCode() != null) {
+            throw new SkyshardException(status.errorCode(), status.message());
+        }
+        return status;
+    }
+
+    private <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> responseType) {
+        try {
+            return Json.MAPPER.readValue(
+                    client.sendJson(method, path, body == null ? "" : Json.MAPPER.writeValueAsString(body)),
+                    responseType);
+        } catch (JsonProcessingException e) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "unexpected response from " + client.getBaseUrl() + path + ": " + e.getOriginalMessage(),
+                    e);
+        }
+    }
+
+    private static String getPath(String name) {
+        return "/admin/releases/" + encodeSegment(name);
+    }
+
+    private static String encodeSegment(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,234 @@
+package org.skyshard.cli.release;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.coordinator.release.LoadStatus;
+import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.tap.http.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code skyshard release}; each method is a subcommand. */
+@Command(name = "release", description = "Load, generate, publish and manage releases.")
+public final class ReleaseCommand {
+    /** The coordinator that a subcommand talks to. */
+    static final class Connection {
+        @Option(
+                names = "--url",
+                required = true,
+                defaultValue = "${env:SKYSHARD_URL}",
+                paramLabel = "URL",
+                description = "A coordinator's base URL (default: $SKYSHARD_URL).")
+        private String url = "";
+
+        ReleaseClient openClient() {
+            return new ReleaseClient(url);
+        }
+    }
+
+    @Command(
+            name = "load",
+            description =
+                    "Partition, index and replicate the files of a manifest. Repeating the command resumes an interrupted load.")
+    void loadRelease(
+            @Parameters(
+                            paramLabel = "MANIFEST",
+                            description = "A YAML manifest; the cluster must see it and its files.")
+                    Path manifest,
+            @Mixin Connection connection,
+            @Mixin StorageArguments storage) {
+        LoadRequest request = new LoadRequest(manifest.toAbsolutePath().toString(), storage.toOptions());
+        runLoad(connection, storage, (client, listener) -> client.loadRelease(request, listener));
+    }
+
+    @Command(
+            name = "generate",
+            description =
+                    "Generate the synthetic catalog on the workers; equal options give equal rows on any cluster.")
+    void generateRelease(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin Connection connection,
+            @Option(names = "--objects", required = true, paramLabel = "N", description = "Rows of the object table.")
+                    long objects,
+            @Option(names = "--seed", paramLabel = "N", description = "Random seed (default: 1).") @Nullable Long seed,
+            @Option(
+                            names = "--detections",
+                            paramLabel = "MEAN",
+                            description = "Mean detections for each object (default: 50).")
+                    @Nullable
+                    Double detections,
+            @Option(
+                            names = "--visits",
+                            paramLabel = "N",
+                            description = "Rows of the visit table (default: 20,000 to 2 million).")
+                    @Nullable
+                    Integer visits,
+            @Option(
+                            names = "--orphans",
+                            paramLabel = "FRACTION",
+                            arity = "0..1",
+                            fallbackValue = "0.01",
+                            description =
+                                    "Add detections with NULL and unknown parents beside this fraction of the objects (0.01 if no value is given).")
+                    @Nullable
+                    Double orphanFraction,
+            @Option(
+                            names = "--dense-region",
+                            split = ",",
+                            hideParamSyntax = true,
+                            paramLabel = "RA,DEC,RADIUS[,DENSITY]",
+                            description =
+                                    "Fill this cone (degrees) at production density, or with DENSITY objects per square degree. They count toward --objects.")
+                    @Nullable
+                    List<Double> denseRegion,
+            @Mixin StorageArguments storage) {
+        GenerateRequest request = new GenerateRequest(
+                name, objects, seed, detections, visits, orphanFraction, denseRegion, storage.toOptions());
+        runLoad(connection, storage, (client, listener) -> client.generateRelease(request, listener));
+    }
+
+    @Command(name = "list", description = "List the releases and their states.")
+    void listReleases(@Mixin Connection connection, @Option(names = "--json", description = "Print JSON.") boolean json)
+            throws IOException {
+        try (ReleaseClient client = connection.openClient()) {
+            List<ReleaseStatus> releases = client.listReleases();
+            if (json) {
+                System.out.println(Json.MAPPER.writeValueAsString(releases));
+                return;
+            }
+            String format = "%-"
+                    + Math.max(
+                            4,
+                            releases.stream()
+                                    .mapToInt(release -> release.name().length())
+                                    .max()
+                                    .orElse(0)) + "s  %-9s  %-7s  %10s  %s%n";
+            System.out.printf(format, "NAME", "STATE", "CURRENT", "SIZE", "REPLICATION");
+            for (ReleaseStatus release : releases) {
+                boolean isLoading = release.state() == ReleaseState.LOADING;
+                System.out.printf(
+                        format,
+                        release.name(),
+                        release.state().name().toLowerCase(Locale.ROOT),
+                        release.current() ? "yes" : "",
+                        isLoading ? "" : formatBytes(release.totalBytes()),
+                        isLoading ? "" : release.replicationFactor());
+            }
+        }
+    }
+
+    @Command(name = "chunks", description = "Print each chunk's cell, rows, bytes and replicas as JSON.")
+    void listChunks(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) throws IOException {
+        try (ReleaseClient client = connection.openClient()) {
+            System.out.println(Json.MAPPER.writeValueAsString(client.listChunks(name)));
+        }
+    }
+
+    @Command(name = "publish", description = "Make a release the current one, atomically.")
+    void publishRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
+        try (ReleaseClient client = connection.openClient()) {
+            client.publishRelease(name);
+            System.out.println("Published " + name + ".");
+        }
+    }
+
+    @Command(name = "verify", description = "Checksum every replica and repair the bad ones; fails if it finds any.")
+    void verifyRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
+        List<String> problems;
+        try (ReleaseClient client = connection.openClient();
+                ProgressLine progress = new ProgressLine()) {
+            progress.showCount(name + ": verifying", 0, 0, "");
+            problems = client.verifyRelease(name);
+        }
+        problems.forEach(System.out::println);
+        if (!problems.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "verification of " + name + " found " + problems.size() + " problem(s)");
+        }
+        System.out.println("Every replica of " + name + " is intact.");
+    }
+
+    @Command(
+            name = "export",
+            description =
+                    "Download a release as Parquet files with a manifest. Repeating the command resumes an interrupted export.")
+    void exportRelease(
+            @Parameters(index = "0", paramLabel = "NAME") String name,
+            @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new or empty directory.")
+                    Path directory,
+            @Mixin Connection connection)
+            throws IOException {
+        Path manifest;
+        try (ReleaseClient client = connection.openClient();
+                ProgressLine progress = new ProgressLine()) {
+            manifest = new ReleaseExporter(client, name, directory)
+                    .exportRelease(
+                            (finished, total) -> progress.showCount(name + ": downloading files", finished, total, ""));
+        }
+        System.out.println("Exported " + name + "; its manifest is " + manifest + ".");
+    }
+
+    @Command(name = "drop", description = "Delete a release once no query uses it, or cancel its load.")
+    void dropRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
+        try (ReleaseClient client = connection.openClient()) {
+            System.out.println("Dropped " + name
+                    + (client.dropRelease(name) ? "." : "; its files are deleted when its running queries end."));
+        }
+    }
+
+    private static void runLoad(
+            Connection connection,
+            StorageArguments storage,
+            BiFunction<ReleaseClient, Consumer<LoadStatus>, LoadStatus> load) {
+        try (ReleaseClient client = connection.openClient()) {
+            long startNanos = System.nanoTime();
+            LoadStatus status;
+            try (ProgressLine progress = new ProgressLine()) {
+                status = load.apply(client, progress::showLoad);
+            }
+            printSummary(client.getSummary(status.release()), (System.nanoTime() - startNanos) / 1e9);
+            if (!status.totals().isEmpty()) {
+                System.out.println("Known totals:");
+                status.totals().forEach((sql, total) -> System.out.println("  " + sql + " = " + total));
+            }
+            if (storage.shouldPublish()) {
+                client.publishRelease(status.release());
+                System.out.println("Published " + status.release() + ".");
+            } else {
+                System.out.println("Queries see it after: skyshard release publish " + status.release());
+            }
+        }
+    }
+
+    private static void printSummary(ReleaseContents.Summary summary, double seconds) {
+        System.out.printf(
+                Locale.ROOT,
+                "Staged %s in %.1f s: %,d chunks, %d replica(s) of each.%n",
+                summary.name(),
+                seconds,
+                summary.chunkCount(),
+                summary.replicaCount());
+        for (ReleaseContents.Table table : summary.tables()) {
+            System.out.printf(
+                    Locale.ROOT, "  %-20s %,17d rows %10s%n", table.name(), table.rows(), formatBytes(table.bytes()));
+        }
+    }
+
+    private static String formatBytes(long bytes) {
+        int exponent = Math.clamp((long) Math.log10((double) bytes) / 3, 1, 5);
+        return String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, exponent), " kMGTP".charAt(exponent));
+    }
+}

@@ -1,0 +1,105 @@
+package org.skyshard.cli.release;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.release.ReleaseContents;
+import org.skyshard.ingest.manifest.LoadManifest;
+
+/** Downloads a release as Parquet files and a manifest that loads them again. Intact files are not downloaded twice. */
+public final class ReleaseExporter {
+    private static final int DOWNLOAD_COUNT = 4;
+
+    private final ReleaseClient client;
+    private final String release;
+    private final Path directory;
+
+    public ReleaseExporter(ReleaseClient client, String release, Path directory) {
+        this.client = client;
+        this.release = release;
+        this.directory = directory.toAbsolutePath().normalize();
+    }
+
+    /** Returns the manifest's path. It is written last, so it marks a complete export. */
+    public Path exportRelease(BiConsumer<Integer, Integer> progressListener) throws IOException {
+        ReleaseContents.Export export = client.planExport(release);
+        checkNoOtherFiles(export.files());
+        ExecutorService executor =
+                Executors.newFixedThreadPool(DOWNLOAD_COUNT, Thread.ofVirtual().factory());
+        try {
+            List<Future<Path>> downloads = export.files().stream()
+                    .map(file -> executor.submit(() -> downloadFile(file)))
+                    .toList();
+            for (int index = 0; index < downloads.size(); index++) {
+                downloads.get(index).get();
+                progressListener.accept(index + 1, downloads.size());
+            }
+        } catch (ExecutionException | InterruptedException e) {
+            throw SkyshardException.classify(e);
+        } finally {
+            executor.shutdownNow();
+        }
+        return Files.writeString(directory.resolve("release.yaml"), export.manifest());
+    }
+
+    /** Another file would be overwritten, or would be loaded with the export. */
+    private void checkNoOtherFiles(List<ReleaseContents.ExportFile> files) throws IOException {
+        Map<Path, ReleaseContents.ExportFile> expectedFiles =
+                files.stream().collect(Collectors.toMap(this::getPath, file -> file));
+        try (Stream<Path> paths = Files.walk(Files.createDirectories(directory), FileVisitOption.FOLLOW_LINKS)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                ReleaseContents.ExportFile file = expectedFiles.get(path);
+                if (!path.toString().endsWith(".parquet.partial") && (file == null || !isIntact(path, file))) {
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT,
+                            "the output directory must be empty or hold an interrupted export of " + release
+                                    + ", but it holds " + path);
+                }
+            }
+        }
+    }
+
+    private Path downloadFile(ReleaseContents.ExportFile file) throws IOException {
+        Path path = getPath(file);
+        if (Files.exists(path)) {
+            return path;
+        }
+        Path partialPath = Files.createDirectories(path.getParent()).resolve(path.getFileName() + ".partial");
+        try (InputStream contents = client.openFile(release, file)) {
+            Files.copy(contents, partialPath, StandardCopyOption.REPLACE_EXISTING);
+        }
+        if (!isIntact(partialPath, file)) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "checksum mismatch in the download of " + path);
+        }
+        return Files.move(partialPath, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Path getPath(ReleaseContents.ExportFile file) {
+        String problem = LoadManifest.findNameProblem(file.table());
+        if (problem != null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, problem);
+        }
+        return directory.resolve(file.table()).resolve("chunk-%07d.parquet".formatted(file.chunk()));
+    }
+
+    private static boolean isIntact(Path path, ReleaseContents.ExportFile file) throws IOException {
+        return Files.size(path) == file.bytes()
+                && MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt() == file.checksum();
+    }
+}

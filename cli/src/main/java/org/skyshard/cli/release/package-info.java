@@ -1,0 +1,2 @@
+/** The {@code skyshard release} commands. */
+package org.skyshard.cli.release;

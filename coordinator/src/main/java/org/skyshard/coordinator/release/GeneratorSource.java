@@ -1,0 +1,61 @@
+package org.skyshard.coordinator.release;
+
+import java.util.List;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.generator.CatalogGenerator;
+import org.skyshard.ingest.generator.HollisSchema;
+import org.skyshard.ingest.partition.ChunkMap;
+import org.skyshard.ingest.proto.GeneratorOptions;
+import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.ingest.proto.PhaseContext;
+import org.skyshard.ingest.proto.TablePlan;
+import org.skyshard.storage.TableEntries;
+
+/** The synthetic catalog. Its chunk map follows from the model, so nothing is read or shuffled. */
+final class GeneratorSource implements LoadSource {
+    private final String release;
+    private final LoadOptions options;
+    private final GeneratorOptions generatorOptions;
+    private final CatalogGenerator generator;
+
+    GeneratorSource(String release, GeneratorOptions generatorOptions, LoadOptions options) {
+        this.release = release;
+        this.options = options;
+        this.generatorOptions = generatorOptions;
+        generator = new CatalogGenerator(generatorOptions);
+    }
+
+    @Override
+    public String getRelease() {
+        return release;
+    }
+
+    @Override
+    public LoadOptions getOptions() {
+        return options;
+    }
+
+    @Override
+    public String describeInputs() {
+        return generatorOptions.toString();
+    }
+
+    @Override
+    public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
+        long chunkBytes = options.getChunkBytes(generator.estimateBytes(0, ChunkMap.INDEX_COUNT), settings);
+        ChunkMap chunks = options.createChunkMap(generator::estimateBytes, chunkBytes, HollisSchema.OVERLAP_DEGREES);
+        PhaseContext.Builder context = PhaseContext.newBuilder()
+                .setGenerator(generatorOptions)
+                .setOverlapDegrees(HollisSchema.OVERLAP_DEGREES)
+                .addAllChunkStarts(chunks.getStarts());
+        for (TableSchema table : HollisSchema.TABLES) {
+            TablePlan.Builder plan = context.addTablesBuilder().setSchema(TableEntries.toEntry(table));
+            if (table.kind() == TableKind.PARTITIONED) {
+                plan.getSchemaBuilder().setRowCount(generatorOptions.getObjectCount());
+                plan.setIndexShardCount(LoadSource.getIndexShardCount(generatorOptions.getObjectCount(), settings));
+            }
+        }
+        return new WritePlan(context.build(), chunks, generator::estimateBytes, List.of());
+    }
+}

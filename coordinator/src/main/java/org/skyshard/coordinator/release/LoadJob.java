@@ -1,0 +1,224 @@
+package org.skyshard.coordinator.release;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.shuffle.UnitStore;
+import org.skyshard.storage.ReleaseManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One load, from the reservation of its name until the release is staged. It repeats attempts while they make progress.
+ * Invalid input drops the release; any other failure leaves it LOADING, and the same request resumes it on any
+ * coordinator.
+ */
+final class LoadJob {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadJob.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAXIMUM_FAILURE_COUNT = 10;
+    private static final int MAXIMUM_INTERNAL_FAILURE_COUNT = 3;
+    private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
+    private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
+    private static final long MINIMUM_SEGMENT_BYTES = 4 << 20;
+    private static final long MAXIMUM_SEGMENT_BYTES = 64 << 20;
+    private static final int SEGMENTS_PER_CORE_MEMORY = 12;
+
+    private final NodeRuntime runtime;
+    private final ReleaseCatalog catalog;
+    private final LoadSource source;
+    private final String name;
+    private final String fingerprint;
+    private final LoadProgress progress;
+    private boolean wasListed;
+
+    LoadJob(NodeRuntime runtime, LoadSource source) {
+        this.runtime = runtime;
+        this.source = source;
+        catalog = runtime.getReleaseCatalog();
+        name = source.getRelease();
+        fingerprint = Hashing.sha256()
+                .hashString(
+                        FORMAT_VERSION + " " + source.getOptions() + source.describeInputs(), StandardCharsets.UTF_8)
+                .toString()
+                .substring(0, 16);
+        progress = new LoadProgress(name);
+    }
+
+    LoadStatus getStatus() {
+        return progress.getStatus();
+    }
+
+    boolean hasSameInputs(LoadJob other) {
+        return fingerprint.equals(other.fingerprint);
+    }
+
+    /** Returns the load's record, or null if an earlier request with the same inputs has already staged the release. */
+    @Nullable
+    LoadRecord reserveName() {
+        ReleaseStatus existing = findStatus();
+        if (existing != null
+                && existing.state() == ReleaseState.STAGED
+                && getDirectory(existing).startsWith(getDirectoryPrefix())) {
+            progress.reportSuccess();
+            return null;
+        }
+        String directory = getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8);
+        LoadRecord record = catalog.beginLoad(
+                name, new LoadRecord(directory, createSettings().toByteArray()));
+        if (!record.directory().startsWith(getDirectoryPrefix())) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "release " + name
+                            + " has an unfinished load with other files or options; repeat that load, or drop the release first");
+        }
+        return record;
+    }
+
+    void runLoad(LoadRecord record) {
+        try {
+            runAttempts(record.directory(), LoadSettings.parseFrom(record.data()));
+            runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getStagingPrefix(record.directory()));
+            progress.reportSuccess();
+        } catch (InvalidProtocolBufferException | InterruptedException | RuntimeException | Error e) {
+            SkyshardException failure = SkyshardException.classify(e);
+            LOG.warn(
+                    "the load of release {} failed: {}",
+                    name,
+                    failure.getMessage(),
+                    failure.getCode() == ErrorCode.INTERNAL ? e : null);
+            if (isInputError(failure)) {
+                dropRelease();
+            }
+            boolean isResumable = !isInputError(failure) && failure.getCode() != ErrorCode.CONFLICT;
+            progress.reportFailure(
+                    failure.getCode(),
+                    failure.getMessage()
+                            + (isResumable ? "; repeat the command to resume, or drop release " + name : ""));
+        }
+    }
+
+    private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
+        long bestUnitCount = 0;
+        for (int failureCount = 1; ; failureCount++) {
+            PhaseRunner runner = new PhaseRunner(runtime, directory, progress, this::checkStillLoading);
+            try {
+                runAttempt(directory, settings, runner);
+                return;
+            } catch (SkyshardException e) {
+                ReleaseStatus status = findStatus();
+                if (status != null
+                        && !status.manifestHash().isEmpty()
+                        && status.state() != ReleaseState.DROPPING
+                        && getDirectory(status).equals(directory)) {
+                    // Another coordinator, or a commit with an unknown outcome, has staged this load.
+                    return;
+                }
+                if (runner.getAcceptedUnitCount() > bestUnitCount) {
+                    bestUnitCount = runner.getAcceptedUnitCount();
+                    failureCount = 1;
+                }
+                int limit = e.getCode() == ErrorCode.INTERNAL ? MAXIMUM_INTERNAL_FAILURE_COUNT : MAXIMUM_FAILURE_COUNT;
+                if (isInputError(e)
+                        || e.getCode() == ErrorCode.CONFLICT
+                        || e.getCause() instanceof InterruptedException
+                        || failureCount >= limit) {
+                    throw e;
+                }
+                LOG.warn("retrying the load of release {}: {}", name, e.getMessage());
+                progress.reportRetry(e.getMessage());
+                Thread.sleep(RETRY_DELAY_STEP.multipliedBy(failureCount));
+            }
+        }
+    }
+
+    private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
+        checkStillLoading();
+        runner.selectWorkers();
+        ReleaseWriter writer =
+                new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
+        ReleaseManifest manifest = writer.writeRelease();
+        progress.reportTotals(writer.getTotals());
+        progress.startPhase("staging", 0);
+        catalog.stageRelease(manifest, writer.getPlacement());
+    }
+
+    /** The catalog's cache may not show a new load at once, so absence counts only after presence. */
+    private void checkStillLoading() {
+        ReleaseStatus status = findStatus();
+        if (status == null ? wasListed : status.state() != ReleaseState.LOADING) {
+            throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " was dropped during its load");
+        }
+        wasListed |= status != null;
+    }
+
+    private LoadSettings createSettings() {
+        List<NodeInfo> workers = catalog.getPlacementWorkers();
+        long coreMemoryBytes = workers.stream()
+                .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
+                .min()
+                .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is registered"));
+        return LoadSettings.newBuilder()
+                .addAllWorkers(workers.stream()
+                        .map(worker -> Peer.newBuilder()
+                                .setId(worker.id())
+                                .setFailureDomain(worker.failureDomain())
+                                .build())
+                        .toList())
+                .setCoreCount(workers.stream().mapToInt(NodeInfo::coreCount).sum())
+                .setSegmentBytes(runtime.getConfiguration()
+                        .settings()
+                        .getBytes(
+                                "load.segment_bytes",
+                                Math.clamp(
+                                        coreMemoryBytes / SEGMENTS_PER_CORE_MEMORY,
+                                        MINIMUM_SEGMENT_BYTES,
+                                        MAXIMUM_SEGMENT_BYTES)))
+                .build();
+    }
+
+    private void dropRelease() {
+        try {
+            catalog.dropRelease(name, DROP_TIMEOUT);
+        } catch (SkyshardException e) {
+            LOG.warn("cannot drop the failed release {}: {}", name, e.getMessage());
+        }
+    }
+
+    private @Nullable ReleaseStatus findStatus() {
+        return catalog.listReleases().stream()
+                .filter(release -> release.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private String getDirectory(ReleaseStatus status) {
+        try (PinnedRelease release = catalog.pinReleaseByHash(status.manifestHash())) {
+            return release.getManifest().getDirectory();
+        }
+    }
+
+    /** The directory's name records the inputs and the version of the load's temporary formats. */
+    private String getDirectoryPrefix() {
+        return "releases/" + fingerprint + "-";
+    }
+
+    private static boolean isInputError(SkyshardException failure) {
+        return failure.getCode() == ErrorCode.INVALID_INPUT || failure.getCode() == ErrorCode.LIMIT_EXCEEDED;
+    }
+}

@@ -1,0 +1,61 @@
+package org.skyshard.coordinator.release;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.partition.ByteDistribution;
+import org.skyshard.ingest.partition.ChunkMap;
+import org.skyshard.ingest.partition.ChunkPlanner;
+import org.skyshard.ingest.proto.LoadSettings;
+
+/**
+ * How a release is stored. A null component selects the default.
+ *
+ * @param chunkSize the target size of a chunk in bytes, child tables included
+ * @param gridOrder the HEALPix order of a fixed grid of chunks, instead of adaptive ones
+ */
+public record LoadOptions(
+        @Nullable Integer replication,
+        @Nullable Long chunkSize,
+        @Nullable Integer gridOrder) {
+    public static final LoadOptions DEFAULT = new LoadOptions(null, null, null);
+
+    private static final int DEFAULT_REPLICATION = 3;
+
+    int getReplicationFactor() {
+        return Objects.requireNonNullElse(replication, DEFAULT_REPLICATION);
+    }
+
+    void validate() {
+        if (getReplicationFactor() < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "the replication factor must be positive, but is " + replication);
+        }
+        if (chunkSize != null && chunkSize < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "the chunk size must be positive, but is " + chunkSize);
+        }
+        if (gridOrder != null && (gridOrder < 0 || gridOrder > ChunkPlanner.MAXIMUM_GRID_ORDER)) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "the grid order must be from 0 to " + ChunkPlanner.MAXIMUM_GRID_ORDER + ", but is " + gridOrder);
+        }
+        if (gridOrder != null && chunkSize != null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "give either a chunk size or a grid order, not both");
+        }
+    }
+
+    long getChunkBytes(double totalBytes, LoadSettings settings) {
+        long chunkBytes =
+                chunkSize != null ? chunkSize : ChunkPlanner.getDefaultChunkBytes(totalBytes, settings.getCoreCount());
+        ChunkPlanner.checkChunkBytes(totalBytes, chunkBytes);
+        return chunkBytes;
+    }
+
+    ChunkMap createChunkMap(ByteDistribution distribution, long chunkBytes, double overlapDegrees) {
+        return gridOrder != null
+                ? ChunkPlanner.createGrid(gridOrder)
+                : ChunkPlanner.createAdaptiveMap(distribution, chunkBytes, overlapDegrees);
+    }
+}

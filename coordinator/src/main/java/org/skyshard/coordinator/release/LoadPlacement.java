@@ -1,0 +1,63 @@
+package org.skyshard.coordinator.release;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.PlacementPlanner;
+import org.skyshard.ingest.Peers;
+import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.storage.IdKeys;
+
+/** Places a release so that a resumed load keeps the replicas that it has already written. */
+final class LoadPlacement {
+    private LoadPlacement() {}
+
+    /** Plans for the workers that the load began with, and substitutes live workers for those that are gone. */
+    static Placement createPlacement(
+            long[] unitBytes, LoadSettings settings, List<NodeInfo> liveWorkers, int replicationFactor) {
+        List<NodeInfo> originalWorkers =
+                settings.getWorkersList().stream().map(Peers::toNodeInfo).toList();
+        Placement original = PlacementPlanner.createPlacement(unitBytes, originalWorkers, replicationFactor);
+        Map<String, String> domains =
+                liveWorkers.stream().collect(Collectors.toMap(NodeInfo::id, NodeInfo::failureDomain));
+        int replicaCount =
+                Math.min(replicationFactor, Set.copyOf(domains.values()).size());
+        if (replicaCount == original.getReplicaCount()
+                && originalWorkers.stream()
+                        .allMatch(worker -> worker.failureDomain().equals(domains.get(worker.id())))) {
+            return original;
+        }
+        Map<List<String>, List<String>> copysets = new HashMap<>();
+        List<List<String>> replicaLists = new ArrayList<>();
+        for (int unit = 0; unit < unitBytes.length; unit++) {
+            replicaLists.add(copysets.computeIfAbsent(
+                    original.getReplicas(unit), replicas -> substituteWorkers(replicas, domains, replicaCount)));
+        }
+        return Placement.fromReplicaLists(replicaLists, replicationFactor);
+    }
+
+    /** Substitutes by rendezvous hashing, so that a further failure changes no earlier choice. */
+    private static List<String> substituteWorkers(
+            List<String> replicas, Map<String, String> domains, int replicaCount) {
+        int salt = Set.copyOf(replicas).hashCode();
+        Set<String> usedDomains = new HashSet<>();
+        List<String> candidates = new ArrayList<>(replicas);
+        candidates.retainAll(domains.keySet());
+        if (candidates.stream().map(domains::get).distinct().count() < replicaCount) {
+            domains.keySet().stream()
+                    .sorted(Comparator.comparingLong(worker -> IdKeys.getKey(salt + worker)))
+                    .forEach(candidates::add);
+        }
+        return candidates.stream()
+                .filter(worker -> usedDomains.add(domains.get(worker)))
+                .limit(replicaCount)
+                .toList();
+    }
+}

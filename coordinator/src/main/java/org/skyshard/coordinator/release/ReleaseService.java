@@ -1,0 +1,124 @@
+package org.skyshard.coordinator.release;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.manifest.LoadManifest;
+import org.skyshard.ingest.manifest.ManifestParser;
+
+/** The operations on releases that a coordinator offers. Thread-safe. */
+public final class ReleaseService implements AutoCloseable {
+    private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeRuntime runtime;
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("load-", 0).daemon().factory());
+    /** The latest load of each release on this coordinator. */
+    private final Map<String, LoadJob> jobs = new ConcurrentHashMap<>();
+
+    public ReleaseService(NodeRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
+    public LoadStatus startLoad(LoadRequest request) {
+        String manifest = request.manifest();
+        if (manifest == null || manifest.indexOf(0) >= 0 || !Path.of(manifest).isAbsolute()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "manifest must be an absolute path, but is " + manifest);
+        }
+        return startJob(new FileSource(ManifestParser.parseManifest(Path.of(manifest)), getOptions(request.options())));
+    }
+
+    /** Starts or resumes a generation, which continues in the background; see {@link #getLoadStatus}. */
+    public LoadStatus startGeneration(GenerateRequest request) {
+        String name = Objects.requireNonNullElse(request.release(), "");
+        String problem = LoadManifest.findNameProblem(name);
+        if (problem != null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, problem);
+        }
+        return startJob(new GeneratorSource(name, request.toGeneratorOptions(), getOptions(request.options())));
+    }
+
+    public LoadStatus getLoadStatus(String name) {
+        LoadJob job = jobs.get(name);
+        if (job == null) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND, "this coordinator has not loaded release " + name + " since it started");
+        }
+        return job.getStatus();
+    }
+
+    public List<ReleaseStatus> listReleases() {
+        return runtime.getReleaseCatalog().listReleases();
+    }
+
+    public void publishRelease(String name) {
+        runtime.getReleaseCatalog().publishRelease(name);
+    }
+
+    /** Checksums every replica and repairs the bad ones; returns one line for each problem. */
+    public List<String> verifyRelease(String name) {
+        return runtime.getReleaseCatalog().verifyRelease(name);
+    }
+
+    /** Also cancels a load. Returns false if queries still use the release, which is then deleted after them. */
+    public boolean dropRelease(String name) {
+        return runtime.getReleaseCatalog().dropRelease(name, DROP_TIMEOUT);
+    }
+
+    /** Opens a staged or published release, which is not deleted until the result is closed. */
+    public ReleaseContents openRelease(String name) {
+        ReleaseStatus status = listReleases().stream()
+                .filter(release -> release.name().equals(name) && release.state() != ReleaseState.DROPPING)
+                .findFirst()
+                .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "there is no release " + name));
+        if (status.state() == ReleaseState.LOADING) {
+            throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " is not completely loaded");
+        }
+        return new ReleaseContents(runtime, runtime.getReleaseCatalog().pinReleaseByHash(status.manifestHash()));
+    }
+
+    /** Interrupts the running loads, which stay resumable. */
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private synchronized LoadStatus startJob(LoadSource source) {
+        LoadJob job = new LoadJob(runtime, source);
+        LoadJob previous = jobs.get(source.getRelease());
+        if (previous != null && previous.getStatus().state() == LoadStatus.State.RUNNING) {
+            if (previous.hasSameInputs(job)) {
+                return previous.getStatus();
+            }
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "release " + source.getRelease() + " is being loaded with other files or options");
+        }
+        LoadRecord record = job.reserveName();
+        jobs.put(source.getRelease(), job);
+        if (record != null) {
+            executor.execute(() -> job.runLoad(record));
+        }
+        return job.getStatus();
+    }
+
+    private static LoadOptions getOptions(@Nullable LoadOptions requested) {
+        LoadOptions options = Objects.requireNonNullElse(requested, LoadOptions.DEFAULT);
+        options.validate();
+        return options;
+    }
+}

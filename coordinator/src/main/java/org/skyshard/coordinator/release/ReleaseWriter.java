@@ -1,0 +1,160 @@
+package org.skyshard.coordinator.release;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.Peers;
+import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.proto.PhaseContext;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.storage.ManifestBuilder;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.TableEntries;
+
+/** Runs the phases that write and replicate a release's files, and assembles its manifest. */
+final class ReleaseWriter {
+    private static final int INDEX_ENTRY_BYTES = 14;
+
+    private final PhaseRunner runner;
+    private final LoadSource.WritePlan plan;
+    private final List<TableSchema> tables;
+    private final List<UnitRequest> shardUnits = new ArrayList<>();
+    private final long[] unitBytes;
+    private final Placement placement;
+    private final Map<String, Peer> peers;
+    private final ManifestBuilder manifest;
+    private final Map<String, BigInteger> totals = new TreeMap<>();
+
+    ReleaseWriter(
+            LoadSource source, String directory, LoadSettings settings, PhaseRunner runner, LoadSource.WritePlan plan) {
+        this.runner = runner;
+        this.plan = plan;
+        tables = plan.context().getTablesList().stream()
+                .map(table -> TableEntries.toSchema(table.getSchema()))
+                .toList();
+        LongArrayList byteCounts = new LongArrayList();
+        for (int chunk = 0; chunk < plan.chunks().getChunkCount(); chunk++) {
+            byteCounts.add(1
+                    + (long) plan.distribution()
+                            .estimateBytes(
+                                    plan.chunks().getStart(chunk), plan.chunks().getEnd(chunk)));
+        }
+        for (int table = 0; table < tables.size(); table++) {
+            int shardCount = plan.context().getTables(table).getIndexShardCount();
+            for (int shard = 0; shard < shardCount; shard++) {
+                shardUnits.add(UnitRequest.newBuilder()
+                        .setTable(table)
+                        .setPartition(shard)
+                        .build());
+                byteCounts.add(1 + tables.get(table).rowCount() * INDEX_ENTRY_BYTES / shardCount);
+            }
+        }
+        unitBytes = byteCounts.toLongArray();
+        int replicationFactor = source.getOptions().getReplicationFactor();
+        placement = LoadPlacement.createPlacement(unitBytes, settings, runner.getWorkers(), replicationFactor);
+        peers = runner.getWorkers().stream().collect(Collectors.toMap(NodeInfo::id, Peers::toPeer));
+        manifest = new ManifestBuilder(
+                source.getRelease(), directory, plan.context().getOverlapDegrees(), replicationFactor, tables);
+    }
+
+    Placement getPlacement() {
+        return placement;
+    }
+
+    /** See {@link LoadStatus#totals}. */
+    Map<String, String> getTotals() {
+        return Maps.transformValues(totals, BigInteger::toString);
+    }
+
+    ReleaseManifest writeRelease() {
+        writeReplicatedTables();
+        writeIndex(writeChunks());
+        ReleaseManifest release = manifest.build();
+        for (TableSchema table : tables) {
+            long rowCount = release.getSchema().getTable(table.name()).rowCount();
+            boolean isCountKnown = !plan.context().hasGenerator() || table.kind() == TableKind.PARTITIONED;
+            if (isCountKnown && rowCount != table.rowCount()) {
+                throw new SkyshardException(
+                        ErrorCode.INTERNAL,
+                        "table " + table.name() + " has " + rowCount + " stored rows, expected " + table.rowCount());
+            }
+        }
+        return release;
+    }
+
+    /** Staging copies these files to every worker. */
+    private void writeReplicatedTables() {
+        List<UnitRequest> units = IntStream.range(0, tables.size())
+                .filter(table -> tables.get(table).kind() == TableKind.REPLICATED)
+                .mapToObj(table -> UnitRequest.newBuilder()
+                        .setTable(table)
+                        .addAllSplits(plan.replicatedSplits().stream()
+                                .filter(split -> split.getTable() == table)
+                                .toList())
+                        .addAllReplicas(getReplicas(0))
+                        .build())
+                .toList();
+        runner.runPhase(
+                Phase.WRITE_REPLICATED,
+                plan.context(),
+                units,
+                (unit, result) -> manifest.addReplicatedTable(getTableName(units.get(unit)), result.getFile()));
+    }
+
+    private PhaseContext writeChunks() {
+        int[] largestFirst = IntStream.range(0, plan.chunks().getChunkCount()).toArray();
+        List<UnitRequest> units = Arrays.stream(largestFirst)
+                .mapToObj(chunk -> UnitRequest.newBuilder()
+                        .addAllReplicas(getReplicas(chunk))
+                        .build())
+                .toList();
+        IntArrays.stableSort(largestFirst, (left, right) -> Long.compare(unitBytes[right], unitBytes[left]));
+        return runner.runPhase(
+                Phase.WRITE_CHUNKS,
+                plan.context(),
+                units,
+                largestFirst,
+                (_, result) -> manifest.addChunk(result.getChunk()));
+    }
+
+    private void writeIndex(PhaseContext context) {
+        List<UnitRequest> units = IntStream.range(0, shardUnits.size())
+                .mapToObj(unit -> shardUnits.get(unit).toBuilder()
+                        .addAllReplicas(getReplicas(plan.chunks().getChunkCount() + unit))
+                        .build())
+                .toList();
+        runner.runPhase(Phase.WRITE_INDEX, context, units, (unit, result) -> {
+            manifest.addIndexShard(
+                    getTableName(units.get(unit)), units.get(unit).getPartition(), result.getFile());
+            result.getTotalsMap().forEach((sql, total) -> totals.merge(sql, new BigInteger(total), BigInteger::add));
+        });
+    }
+
+    private String getTableName(UnitRequest unit) {
+        return tables.get(unit.getTable()).name();
+    }
+
+    private List<Peer> getReplicas(int placementUnit) {
+        return placement.getReplicas(placementUnit).stream()
+                .map(worker -> requireNonNull(peers.get(worker)))
+                .toList();
+    }
+}

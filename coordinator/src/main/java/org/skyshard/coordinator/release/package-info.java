@@ -1,0 +1,2 @@
+/** Loading, generating, publishing, verifying, exporting and dropping releases. */
+package org.skyshard.coordinator.release;

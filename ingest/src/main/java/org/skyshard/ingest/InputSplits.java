@@ -1,0 +1,87 @@
+package org.skyshard.ingest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Set;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.reader.FileSplit;
+import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.storage.TableEntries;
+
+/** Converts input files and their layouts to and from messages. */
+public final class InputSplits {
+    private InputSplits() {}
+
+    /** Returns a split without rows that identifies the file's present contents by size and modification time. */
+    public static InputSplit describeFile(int table, TableFile file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
+            return InputSplit.newBuilder()
+                    .setTable(table)
+                    .setPath(file.path().toString())
+                    .setName(file.name())
+                    .setFileSize(attributes.size())
+                    .setModifiedMillis(attributes.lastModifiedTime().toMillis())
+                    .build();
+        } catch (IOException e) {
+            throw file.createError(
+                    "cannot access " + file.path() + "; the coordinator and all workers must see the same files");
+        }
+    }
+
+    public static void checkUnchanged(InputSplit split) {
+        InputSplit present = describeFile(split.getTable(), getFile(split));
+        if (present.getFileSize() != split.getFileSize() || present.getModifiedMillis() != split.getModifiedMillis()) {
+            throw getFile(split)
+                    .createError(
+                            "the file changed during the load, or differs between machines in size or modification time");
+        }
+    }
+
+    public static TableFile getFile(InputSplit split) {
+        return new TableFile(Path.of(split.getPath()), split.getName());
+    }
+
+    public static FileSplit toFileSplit(InputSplit split) {
+        return new FileSplit(
+                split.getFirstRow(),
+                split.getRowCount(),
+                split.getStartByte(),
+                split.getEndByte(),
+                split.getDecimalComma());
+    }
+
+    /** The unit of the phase INSPECT. */
+    public static UnitResult inspectFile(InputSplit file) {
+        checkUnchanged(file);
+        FileLayout layout = TableFiles.inspect(getFile(file));
+        UnitResult.Builder result = UnitResult.newBuilder().addAllUntypedColumns(layout.untypedColumns());
+        TableSchema columns = new TableSchema("", TableKind.ATTACHED, "", layout.columns(), 0, 0, 0, "", 0, List.of());
+        result.setFileSchema(TableEntries.toEntry(columns));
+        for (FileSplit split : layout.splits()) {
+            result.addSplits(file.toBuilder()
+                    .setFirstRow(split.firstRow())
+                    .setRowCount(split.rowCount())
+                    .setStartByte(split.startByte())
+                    .setEndByte(split.endByte())
+                    .setDecimalComma(split.decimalComma()));
+        }
+        return result.build();
+    }
+
+    /** Restores the layout from the result of {@link #inspectFile}. */
+    public static FileLayout toLayout(UnitResult result) {
+        return new FileLayout(
+                TableEntries.toSchema(result.getFileSchema()).columns(),
+                Set.copyOf(result.getUntypedColumnsList()),
+                result.getSplitsList().stream().map(InputSplits::toFileSplit).toList());
+    }
+}

@@ -1,0 +1,112 @@
+package org.skyshard.ingest.manifest;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystems;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.skyshard.ingest.reader.TableFile;
+
+/** Expands the {@code files} entries of a manifest: paths, glob patterns and directories, including HATS catalogs. */
+final class FilePatterns {
+    private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
+
+    private final Path baseDirectory;
+
+    FilePatterns(Path baseDirectory) {
+        this.baseDirectory = baseDirectory.normalize();
+    }
+
+    /** Returns one table's files in pattern order, and in name order for each pattern. No file may occur twice. */
+    List<TableFile> findFiles(List<ManifestValue> patterns) {
+        Map<Object, TableFile> files = new LinkedHashMap<>();
+        for (ManifestValue pattern : patterns) {
+            try {
+                List<Path> paths = expandPattern(pattern.text());
+                if (paths.isEmpty()) {
+                    throw pattern.createError("no file matches '" + pattern.text() + "' in " + baseDirectory);
+                }
+                for (Path path : paths) {
+                    TableFile file = new TableFile(
+                            path, (path.startsWith(baseDirectory) ? baseDirectory.relativize(path) : path).toString());
+                    Object identity = Files.readAttributes(path, BasicFileAttributes.class)
+                            .fileKey();
+                    TableFile previous = files.put(Objects.requireNonNullElse(identity, path.toRealPath()), file);
+                    if (previous != null) {
+                        throw pattern.createError("the file " + file.name() + " is listed twice"
+                                + (previous.name().equals(file.name())
+                                        ? ""
+                                        : ", the first time as " + previous.name()));
+                    }
+                }
+            } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+                throw pattern.createError("cannot list '" + pattern.text() + "': "
+                        + e.toString().lines().findFirst().orElse(""));
+            }
+        }
+        return List.copyOf(files.values());
+    }
+
+    private List<Path> expandPattern(String pattern) throws IOException {
+        Path path = baseDirectory.resolve(pattern);
+        if (Files.exists(path)) {
+            return Files.isDirectory(path) ? expandDirectory(path) : List.of(path);
+        }
+        Matcher wildcard = GLOB_CHARACTER.matcher(pattern);
+        if (!wildcard.find()) {
+            return List.of();
+        }
+        int globStart = pattern.lastIndexOf('/', wildcard.start()) + 1;
+        return findMatches(baseDirectory.resolve(pattern.substring(0, globStart)), pattern.substring(globStart));
+    }
+
+    private static List<Path> expandDirectory(Path directory) throws IOException {
+        Path collectionFile = directory.resolve("collection.properties");
+        if (Files.isRegularFile(collectionFile)) {
+            Properties properties = new Properties();
+            try (Reader reader = Files.newBufferedReader(collectionFile)) {
+                properties.load(reader);
+            }
+            return findMatches(
+                    directory.resolve(properties.getProperty("hats_primary_table_url", "")), "dataset/Norder=*/**");
+        }
+        List<Path> hatsFiles = findMatches(directory, "{dataset/,}Norder=*/**");
+        return hatsFiles.isEmpty() ? findMatches(directory, "**") : hatsFiles;
+    }
+
+    /** Skips names that start with a dot or an underscore, which hold metadata, unless the pattern asks for them. */
+    private static List<Path> findMatches(Path directory, String glob) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        boolean isRecursive = glob.contains("**");
+        // As in shells, "**/" also matches no directory at all.
+        PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+        try (Stream<Path> paths = Files.walk(
+                directory, isRecursive ? Integer.MAX_VALUE : glob.split("/").length, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(directory::relativize)
+                    .filter(path -> matcher.matches(path) && (isHidden(glob) || !isHidden(path.toString())))
+                    .sorted()
+                    .map(directory::resolve)
+                    .toList();
+        }
+    }
+
+    private static boolean isHidden(String path) {
+        return Arrays.stream(path.split("/")).anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
+    }
+}

@@ -1,0 +1,43 @@
+package org.skyshard.ingest.manifest;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.ingest.reader.TableFile;
+
+/** A syntactically valid manifest whose file patterns have been expanded. */
+public record LoadManifest(String release, double overlapDegrees, List<Table> tables) {
+    /** {@code idColumn} is the ID of a partitioned table, or the parent ID of a child. */
+    public record Table(
+            ManifestValue name,
+            TableKind kind,
+            String description,
+            List<TableFile> files,
+            @Nullable ManifestValue idColumn,
+            @Nullable ManifestValue raColumn,
+            @Nullable ManifestValue decColumn,
+            @Nullable ManifestValue parent,
+            List<Column> columns) {}
+
+    /** Null components keep what the files say. */
+    public record Column(
+            ManifestValue name,
+            @Nullable DataType type,
+            @Nullable String unit,
+            @Nullable String ucd,
+            @Nullable String description) {}
+
+    private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
+
+    /** Returns why the text cannot name a release or a table, or null if it can. */
+    public static @Nullable String findNameProblem(String name) {
+        if (!VALID_NAME.matcher(name).matches()) {
+            return "the name '" + name + "' must be 1 to 64 letters, digits, underscores, hyphens or dots";
+        }
+        return name.equalsIgnoreCase("TAP_SCHEMA") || name.equalsIgnoreCase("TAP_UPLOAD")
+                ? "the name '" + name + "' is reserved"
+                : null;
+    }
+}

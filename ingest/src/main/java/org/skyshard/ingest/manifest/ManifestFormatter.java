@@ -1,0 +1,68 @@
+package org.skyshard.ingest.manifest;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.yaml.snakeyaml.DumperOptions;
+import org.yaml.snakeyaml.Yaml;
+
+/** Writes the manifest of an exported release, whose tables' files are {@code TABLE/*.parquet}. */
+public final class ManifestFormatter {
+    private static final int LINE_WIDTH = 160;
+
+    private ManifestFormatter() {}
+
+    public static String formatManifest(ReleaseSchema release) {
+        Map<String, Object> root = new LinkedHashMap<>();
+        root.put("release", release.name());
+        root.put("overlap_arcsec", Math.round(release.overlapDegrees() * 3600e6) / 1e6);
+        root.put(
+                "tables",
+                release.tables().stream().map(ManifestFormatter::describeTable).toList());
+        DumperOptions options = new DumperOptions();
+        options.setWidth(LINE_WIDTH);
+        return new Yaml(options).dump(root);
+    }
+
+    private static Map<String, Object> describeTable(TableSchema table) {
+        Map<String, Object> entry = new LinkedHashMap<>();
+        entry.put("name", table.name());
+        entry.put("kind", table.kind().name().toLowerCase(Locale.ROOT));
+        entry.put("description", table.description());
+        entry.put("files", new ArrayList<>(List.of(table.name() + "/*.parquet")));
+        entry.put("parent", table.parent());
+        entry.put(
+                table.kind() == TableKind.CHILD ? "parent_id_column" : "id_column",
+                getColumnName(table, table.idColumn()));
+        entry.put("ra_column", getColumnName(table, table.raColumn()));
+        entry.put("dec_column", getColumnName(table, table.decColumn()));
+        entry.put(
+                "columns",
+                table.columns().stream().map(ManifestFormatter::describeColumn).toList());
+        entry.values().removeIf(""::equals);
+        return entry;
+    }
+
+    private static Map<String, Object> describeColumn(ColumnSchema column) {
+        Map<String, Object> entry = new LinkedHashMap<>();
+        entry.put("name", column.name());
+        entry.put("type", column.type().name());
+        entry.put("unit", column.unit());
+        entry.put("ucd", column.ucd());
+        entry.put("description", column.description());
+        entry.values().removeIf(""::equals);
+        return entry;
+    }
+
+    private static String getColumnName(TableSchema table, int column) {
+        return column == TableSchema.NO_COLUMN
+                ? ""
+                : table.columns().get(column).name();
+    }
+}

@@ -1,0 +1,220 @@
+package org.skyshard.ingest.manifest;
+
+import com.google.common.primitives.Doubles;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.ingest.reader.TableFile;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/** Reads and validates a manifest; docs/loading.md describes the format. Every error is INVALID_INPUT. */
+public final class ManifestParser {
+    private static final List<String> ROOT_KEYS = List.of("release", "overlap_arcsec", "tables");
+    private static final List<String> TABLE_KEYS = List.of(
+            "name",
+            "kind",
+            "description",
+            "files",
+            "id_column",
+            "parent",
+            "parent_id_column",
+            "ra_column",
+            "dec_column",
+            "columns");
+    private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description");
+    private static final List<TableKind> KINDS = List.of(TableKind.PARTITIONED, TableKind.CHILD, TableKind.REPLICATED);
+    private static final List<DataType> TYPES = Arrays.stream(DataType.values())
+            .filter(type -> type != DataType.BINARY)
+            .toList();
+    private static final double DEFAULT_OVERLAP_ARCSEC = 60;
+    private static final int MAXIMUM_OVERLAP_ARCSEC = 36_000;
+    private static final int MAXIMUM_CODE_POINTS = 64 << 20;
+
+    private final String fileName;
+    private final FilePatterns patterns;
+
+    private ManifestParser(Path path) {
+        fileName = path.toString();
+        patterns = new FilePatterns(path.toAbsolutePath().resolveSibling(""));
+    }
+
+    public static LoadManifest parseManifest(Path path) {
+        return new ManifestParser(path).parseRoot(readDocument(path));
+    }
+
+    private static Node readDocument(Path path) {
+        LoaderOptions options = new LoaderOptions();
+        options.setCodePointLimit(MAXIMUM_CODE_POINTS);
+        options.setMergeOnCompose(true);
+        TableFile file = new TableFile(path, path.toString());
+        try (Reader reader = new UnicodeReader(Files.newInputStream(path))) {
+            Node root = new Yaml(options).compose(reader);
+            if (root == null) {
+                throw file.createError("the manifest is empty");
+            }
+            return root;
+        } catch (MarkedYAMLException e) {
+            throw new ManifestValue("", YamlMapping.formatLocation(file.name(), e.getProblemMark()))
+                    .createError("invalid YAML: " + e.getProblem());
+        } catch (NoSuchFileException e) {
+            throw file.createError("no such file; the coordinator and all workers must see the manifest's files");
+        } catch (IOException | YAMLException e) {
+            throw file.createError(
+                    e.getCause() instanceof CharacterCodingException
+                            ? "the manifest is not UTF-8 text"
+                            : "cannot read the manifest: " + e.getMessage());
+        }
+    }
+
+    private LoadManifest parseRoot(Node node) {
+        YamlMapping root = new YamlMapping(fileName, node, "the manifest", ROOT_KEYS);
+        String release = checkName(root.getScalar("release")).text();
+        double overlapArcsec = parseOverlap(root.findScalar("overlap_arcsec"));
+        List<YamlMapping> mappings = root.getItems("tables").stream()
+                .map(item -> new YamlMapping(fileName, item, "a table", TABLE_KEYS))
+                .toList();
+        if (mappings.isEmpty()) {
+            throw root.createError("the manifest lists no tables");
+        }
+        Map<String, YamlMapping> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (YamlMapping table : mappings) {
+            ManifestValue name = checkName(table.getScalar("name"));
+            if (tablesByName.put(name.text(), table) != null) {
+                throw name.createError("duplicate table name '" + name.text() + "'");
+            }
+        }
+        return new LoadManifest(
+                release,
+                overlapArcsec / 3600,
+                mappings.stream().map(table -> parseTable(table, tablesByName)).toList());
+    }
+
+    private static double parseOverlap(@Nullable ManifestValue value) {
+        if (value == null) {
+            return DEFAULT_OVERLAP_ARCSEC;
+        }
+        Double arcsec = Doubles.tryParse(value.text());
+        if (arcsec == null || !(arcsec >= 0 && arcsec <= MAXIMUM_OVERLAP_ARCSEC)) {
+            throw value.createError("overlap_arcsec must be a number from 0 to " + MAXIMUM_OVERLAP_ARCSEC + ", but is '"
+                    + value.text() + "'");
+        }
+        return arcsec;
+    }
+
+    private LoadManifest.Table parseTable(YamlMapping table, Map<String, YamlMapping> tablesByName) {
+        TableKind kind = parseKind(table);
+        List<String> inapplicableKeys = kind == TableKind.CHILD
+                ? List.of("id_column")
+                : kind == TableKind.PARTITIONED
+                        ? List.of("parent", "parent_id_column")
+                        : List.of("id_column", "parent", "parent_id_column");
+        for (String key : inapplicableKeys) {
+            ManifestValue value = table.findScalar(key);
+            if (value != null) {
+                throw value.createError(key + " does not apply to a table of kind "
+                        + table.getScalar("kind").text());
+            }
+        }
+        ManifestValue idColumn = switch (kind) {
+            case PARTITIONED -> table.getScalar("id_column");
+            case CHILD -> table.getScalar("parent_id_column");
+            case REPLICATED, ATTACHED -> null;
+        };
+        boolean hasPosition = kind == TableKind.PARTITIONED
+                || table.findScalar("ra_column") != null
+                || table.findScalar("dec_column") != null;
+        return new LoadManifest.Table(
+                table.getScalar("name"),
+                kind,
+                Objects.requireNonNullElse(table.findText("description"), ""),
+                findFiles(table),
+                idColumn,
+                hasPosition ? table.getScalar("ra_column") : null,
+                hasPosition ? table.getScalar("dec_column") : null,
+                kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName) : null,
+                table.findItems("columns").stream().map(this::parseColumn).toList());
+    }
+
+    private List<TableFile> findFiles(YamlMapping table) {
+        List<ManifestValue> filePatterns = table.getItems("files").stream()
+                .map(item -> table.toScalar(item, "a file pattern"))
+                .toList();
+        if (filePatterns.isEmpty()) {
+            throw table.createError("the table lists no files");
+        }
+        return patterns.findFiles(filePatterns);
+    }
+
+    private static ManifestValue findParent(ManifestValue name, Map<String, YamlMapping> tablesByName) {
+        YamlMapping parent = tablesByName.get(name.text());
+        if (parent == null || parseKind(parent) != TableKind.PARTITIONED) {
+            throw name.createError("the parent '" + name.text() + "' is not a partitioned table of this manifest");
+        }
+        return new ManifestValue(parent.getScalar("name").text(), name.location());
+    }
+
+    private LoadManifest.Column parseColumn(Node node) {
+        YamlMapping column = new YamlMapping(fileName, node, "a column", COLUMN_KEYS);
+        ManifestValue type = column.findScalar("type");
+        return new LoadManifest.Column(
+                column.getScalar("name"),
+                type == null ? null : parseType(type),
+                column.findText("unit"),
+                column.findText("ucd"),
+                column.findText("description"));
+    }
+
+    private static DataType parseType(ManifestValue value) {
+        return switch (value.text().toUpperCase(Locale.ROOT).replace(" ", "")) {
+            case "BOOL" -> DataType.BOOLEAN;
+            case "SHORT", "INT16" -> DataType.SMALLINT;
+            case "INT", "INT32" -> DataType.INTEGER;
+            case "LONG", "INT64" -> DataType.BIGINT;
+            case "FLOAT", "FLOAT32" -> DataType.REAL;
+            case "DOUBLEPRECISION", "FLOAT64" -> DataType.DOUBLE;
+            case "CHAR", "STRING", "TEXT" -> DataType.VARCHAR;
+            case "DECIMAL(38,0)" -> DataType.DECIMAL;
+            default -> parseConstant(value, "type", TYPES);
+        };
+    }
+
+    private static TableKind parseKind(YamlMapping table) {
+        return parseConstant(table.getScalar("kind"), "kind", KINDS);
+    }
+
+    private static <T extends Enum<T>> T parseConstant(ManifestValue value, String key, List<T> constants) {
+        return constants.stream()
+                .filter(constant -> constant.name().equalsIgnoreCase(value.text()))
+                .findFirst()
+                .orElseThrow(() -> value.createError("unknown " + key + " '" + value.text() + "'; expected one of "
+                        + constants.stream()
+                                .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+                                .collect(Collectors.joining(", "))));
+    }
+
+    private static ManifestValue checkName(ManifestValue name) {
+        String problem = LoadManifest.findNameProblem(name.text());
+        if (problem != null) {
+            throw name.createError(problem);
+        }
+        return name;
+    }
+}

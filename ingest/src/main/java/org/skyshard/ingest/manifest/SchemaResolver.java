@@ -1,0 +1,199 @@
+package org.skyshard.ingest.manifest;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.reader.ColumnNames;
+import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.reader.TableFile;
+
+/** Derives the tables' schemas from their files' columns and the manifest's overrides. */
+public final class SchemaResolver {
+    private static final Set<DataType> ID_TYPES =
+            Set.of(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT, DataType.VARCHAR);
+
+    private final LoadManifest.Table table;
+    private final List<ColumnSchema> columns;
+    private final List<String> names;
+    private final Set<Integer> untypedColumns;
+    private final Set<Integer> overriddenColumns = new HashSet<>();
+
+    /** {@code layouts} has one element for each of the table's files. */
+    private SchemaResolver(LoadManifest.Table table, List<FileLayout> layouts) {
+        this.table = table;
+        columns = new ArrayList<>(layouts.getFirst().columns());
+        names = ColumnNames.getNames(columns);
+        untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
+        table.columns().forEach(this::applyOverride);
+        for (int file = 1; file < layouts.size(); file++) {
+            mergeFile(table.files().get(file), layouts.get(file));
+        }
+    }
+
+    /** {@code layouts} has, for each table, one element for each file. */
+    public static List<TableSchema> resolveSchemas(LoadManifest manifest, List<List<FileLayout>> layouts) {
+        Map<String, SchemaResolver> resolvers = new LinkedHashMap<>();
+        for (int index = 0; index < layouts.size(); index++) {
+            LoadManifest.Table table = manifest.tables().get(index);
+            resolvers.put(table.name().text(), new SchemaResolver(table, layouts.get(index)));
+        }
+        for (SchemaResolver parent : resolvers.values()) {
+            if (parent.table.kind() == TableKind.PARTITIONED) {
+                parent.resolveIdTypes(resolvers.values().stream()
+                        .filter(child ->
+                                child.getParent().equals(parent.table.name().text()))
+                        .toList());
+            }
+        }
+        return resolvers.values().stream().map(SchemaResolver::createSchema).toList();
+    }
+
+    private void applyOverride(LoadManifest.Column override) {
+        int index = findColumn(override.name());
+        ColumnSchema column = columns.get(index);
+        if (override.type() != null && !overriddenColumns.add(index)) {
+            throw override.name().createError("the type of column '" + column.name() + "' is given twice");
+        }
+        columns.set(
+                index,
+                new ColumnSchema(
+                        column.name(),
+                        Objects.requireNonNullElse(override.type(), column.type()),
+                        Objects.requireNonNullElse(override.unit(), column.unit()),
+                        Objects.requireNonNullElse(override.ucd(), column.ucd()),
+                        Objects.requireNonNullElse(override.description(), column.description())));
+    }
+
+    private void mergeFile(TableFile file, FileLayout layout) {
+        List<String> fileNames = ColumnNames.getNames(layout.columns());
+        String firstFile = table.files().getFirst().name();
+        for (String name : fileNames) {
+            if (ColumnNames.find(names, name) < 0) {
+                throw file.createError("has the column " + name + ", which " + firstFile + " lacks");
+            }
+        }
+        for (int column = 0; column < columns.size(); column++) {
+            int index = ColumnNames.find(fileNames, names.get(column));
+            if (index < 0) {
+                throw file.createError("lacks the column " + names.get(column) + ", which " + firstFile + " has");
+            }
+            if (!overriddenColumns.contains(column) && !layout.untypedColumns().contains(index)) {
+                DataType type = layout.columns().get(index).type();
+                setType(
+                        column,
+                        untypedColumns.remove(column)
+                                ? type
+                                : ColumnTypes.widen(columns.get(column).type(), type));
+            }
+        }
+    }
+
+    /** Gives this table's ID and its children's parent IDs comparable types: all integers, or all VARCHAR. */
+    private void resolveIdTypes(List<SchemaResolver> children) {
+        DataType parentType = resolveIdType(DataType.BIGINT);
+        for (SchemaResolver child : children) {
+            DataType childType = child.resolveIdType(parentType);
+            if ((childType == DataType.VARCHAR) != (parentType == DataType.VARCHAR)) {
+                int column = child.findColumn(child.table.idColumn());
+                if (child.overriddenColumns.contains(column)) {
+                    throw requireNonNull(child.table.idColumn())
+                            .createError("the parent ID is " + childType + ", but the ID of "
+                                    + table.name().text() + " is " + parentType);
+                }
+                child.setType(column, parentType);
+            }
+        }
+    }
+
+    /** An ID that the files hold as another type, such as an unsigned or floating-point number, is converted. */
+    private DataType resolveIdType(DataType defaultType) {
+        int column = findColumn(table.idColumn());
+        DataType type = columns.get(column).type();
+        if (!overriddenColumns.contains(column)
+                && (untypedColumns.contains(column) || !ID_TYPES.contains(type) && ColumnTypes.isNumeric(type))) {
+            setType(column, defaultType);
+            return defaultType;
+        }
+        if (!ID_TYPES.contains(type)) {
+            throw requireNonNull(table.idColumn())
+                    .createError("the ID column '" + names.get(column) + "' is " + type
+                            + ", but must be an integer or VARCHAR");
+        }
+        return type;
+    }
+
+    private int resolveCoordinate(@Nullable ManifestValue name) {
+        if (name == null) {
+            return TableSchema.NO_COLUMN;
+        }
+        int column = findColumn(name);
+        ColumnSchema schema = columns.get(column);
+        if (schema.type() != DataType.REAL && schema.type() != DataType.DOUBLE) {
+            if (overriddenColumns.contains(column)) {
+                throw name.createError(
+                        "the coordinate '" + schema.name() + "' is " + schema.type() + ", but must be REAL or DOUBLE");
+            }
+            setType(column, DataType.DOUBLE);
+        }
+        if (schema.unit().matches("(?i)rad(ians?)?|h|hourangle|hours?|arcmin|arcsec|mas")) {
+            throw name.createError("the coordinate '" + schema.name() + "' has the unit " + schema.unit()
+                    + ", but must be in degrees");
+        }
+        return column;
+    }
+
+    private TableSchema createSchema() {
+        int idColumn = findColumn(table.idColumn());
+        int raColumn = resolveCoordinate(table.raColumn());
+        int decColumn = resolveCoordinate(table.decColumn());
+        if (raColumn != TableSchema.NO_COLUMN
+                && (raColumn == decColumn || raColumn == idColumn || decColumn == idColumn)) {
+            throw table.name()
+                    .createError("the ID, ra and dec of table " + table.name().text() + " must be different columns");
+        }
+        return new TableSchema(
+                table.name().text(),
+                table.kind(),
+                table.description(),
+                columns,
+                idColumn,
+                raColumn,
+                decColumn,
+                getParent(),
+                0,
+                List.of());
+    }
+
+    private String getParent() {
+        return table.parent() == null ? "" : table.parent().text();
+    }
+
+    private int findColumn(@Nullable ManifestValue name) {
+        if (name == null) {
+            return TableSchema.NO_COLUMN;
+        }
+        int index = ColumnNames.find(names, name.text());
+        if (index < 0) {
+            throw name.createError(table.files().getFirst().name() + " has no column '" + name.text()
+                    + "'; its columns are " + String.join(", ", names));
+        }
+        return index;
+    }
+
+    private void setType(int index, DataType type) {
+        ColumnSchema column = columns.get(index);
+        columns.set(index, new ColumnSchema(column.name(), type, column.unit(), column.ucd(), column.description()));
+    }
+}

@@ -1,0 +1,92 @@
+package org.skyshard.ingest.manifest;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.yaml.snakeyaml.error.Mark;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/** A YAML mapping with a fixed set of keys, whose errors name their line and column. A null value is an absent one. */
+final class YamlMapping {
+    private final String fileName;
+    private final ManifestValue subject;
+    private final Map<String, Node> values = new HashMap<>();
+
+    /** {@code description} names the mapping in errors, for example "a table". */
+    YamlMapping(String fileName, Node node, String description, List<String> allowedKeys) {
+        this.fileName = fileName;
+        subject = new ManifestValue(description, formatLocation(fileName, node.getStartMark()));
+        if (!(node instanceof MappingNode mapping)) {
+            throw subject.createError(
+                    description + " must be a mapping with keys among " + String.join(", ", allowedKeys));
+        }
+        for (NodeTuple entry : mapping.getValue()) {
+            ManifestValue key = toScalar(entry.getKeyNode(), "a key");
+            if (!allowedKeys.contains(key.text())) {
+                throw key.createError("unknown key '" + key.text() + "' in " + description + "; expected one of "
+                        + String.join(", ", allowedKeys));
+            }
+            if (values.put(key.text(), entry.getValueNode()) != null) {
+                throw key.createError("duplicate key '" + key.text() + "'");
+            }
+        }
+        values.values().removeIf(value -> value.getTag().equals(Tag.NULL));
+    }
+
+    static String formatLocation(String fileName, Mark mark) {
+        return fileName + ", line " + (mark.getLine() + 1) + ", column " + (mark.getColumn() + 1);
+    }
+
+    @Nullable
+    ManifestValue findScalar(String key) {
+        Node value = values.get(key);
+        return value == null ? null : toScalar(value, key);
+    }
+
+    @Nullable
+    String findText(String key) {
+        ManifestValue value = findScalar(key);
+        return value == null ? null : value.text();
+    }
+
+    ManifestValue getScalar(String key) {
+        return toScalar(getNode(key), key);
+    }
+
+    /** Returns a list's items, a single value as a list of one, and an absent value as an empty list. */
+    List<Node> findItems(String key) {
+        return values.containsKey(key) ? getItems(key) : List.of();
+    }
+
+    List<Node> getItems(String key) {
+        Node value = getNode(key);
+        return value instanceof SequenceNode sequence ? sequence.getValue() : List.of(value);
+    }
+
+    ManifestValue toScalar(Node node, String description) {
+        String location = formatLocation(fileName, node.getStartMark());
+        if (node instanceof ScalarNode scalar) {
+            return new ManifestValue(scalar.getValue().strip(), location);
+        }
+        throw new ManifestValue("", location).createError(description + " must be a single value");
+    }
+
+    SkyshardException createError(String problem) {
+        return subject.createError(problem);
+    }
+
+    private Node getNode(String key) {
+        Node value = values.get(key);
+        if (value == null) {
+            throw createError(subject.text() + " lacks the required key '" + key + "'");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,84 @@
+package org.skyshard.ingest.partition;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.sky.Healpix;
+
+/** Chooses chunk sizes and chunk maps; journal/chunking.md has the measurements behind the constants. */
+public final class ChunkPlanner {
+    public static final int MAXIMUM_CHUNK_COUNT = 1_000_000;
+    public static final int MAXIMUM_GRID_ORDER = 8;
+
+    private static final long MINIMUM_DEFAULT_BYTES = 1 << 20;
+    private static final long MAXIMUM_DEFAULT_BYTES = 64 << 20;
+    private static final int MAXIMUM_DEFAULT_CHUNK_COUNT = 200_000;
+    private static final int CHUNKS_PER_CORE = 4;
+    /** Splitting in four leaves the mean chunk at about this fraction of the target size. */
+    private static final double MEAN_FILL = 0.45;
+
+    private static final int MAXIMUM_ORDER = 16;
+
+    private ChunkPlanner() {}
+
+    public static long getDefaultChunkBytes(double totalBytes, int coreCount) {
+        long bytes = Math.clamp(
+                (long) (totalBytes / (MEAN_FILL * CHUNKS_PER_CORE * coreCount)),
+                MINIMUM_DEFAULT_BYTES,
+                MAXIMUM_DEFAULT_BYTES);
+        return Math.max(bytes, (long) (totalBytes / (MEAN_FILL * MAXIMUM_DEFAULT_CHUNK_COUNT)));
+    }
+
+    /** Fails early if the chunk size must give too many chunks. */
+    public static void checkChunkBytes(double totalBytes, long chunkBytes) {
+        checkChunkCount(totalBytes / chunkBytes, chunkBytes);
+    }
+
+    public static ChunkMap createGrid(int order) {
+        return new ChunkMap(LongStream.range(0, Healpix.getCellCount(order))
+                .map(cell -> Healpix.getFirstIndex(order, cell))
+                .toArray());
+    }
+
+    /**
+     * Splits each cell until it holds at most {@code chunkBytes}. No cell becomes narrower than the overlap margin,
+     * because every row would then be copied to many chunks.
+     */
+    public static ChunkMap createAdaptiveMap(ByteDistribution distribution, long chunkBytes, double overlapDegrees) {
+        LongArrayList starts = new LongArrayList();
+        for (int cell = 0; cell < Healpix.BASE_CELL_COUNT; cell++) {
+            splitCell(distribution, chunkBytes, overlapDegrees, 0, cell, starts);
+        }
+        return new ChunkMap(starts.toLongArray());
+    }
+
+    private static void splitCell(
+            ByteDistribution distribution,
+            long chunkBytes,
+            double overlapDegrees,
+            int order,
+            long cell,
+            LongArrayList starts) {
+        long start = Healpix.getFirstIndex(order, cell);
+        if (order == MAXIMUM_ORDER
+                || Healpix.getCellRadius(order + 1) < overlapDegrees
+                || distribution.estimateBytes(start, Healpix.getFirstIndex(order, cell + 1)) <= chunkBytes) {
+            starts.add(start);
+            checkChunkCount(starts.size(), chunkBytes);
+            return;
+        }
+        for (int child = 0; child < 4; child++) {
+            splitCell(distribution, chunkBytes, overlapDegrees, order + 1, 4 * cell + child, starts);
+        }
+    }
+
+    private static void checkChunkCount(double chunkCount, long chunkBytes) {
+        if (chunkCount > MAXIMUM_CHUNK_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a chunk size of " + chunkBytes + " bytes exceeds the limit of " + MAXIMUM_CHUNK_COUNT
+                            + " chunks; use a larger one");
+        }
+    }
+}

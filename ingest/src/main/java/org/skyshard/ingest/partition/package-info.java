@@ -1,0 +1,2 @@
+/** The partitioning of the sky into chunks. */
+package org.skyshard.ingest.partition;

@@ -1,0 +1,156 @@
+package org.skyshard.ingest.unit;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.ingest.shuffle.RowRoutes;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.ChunkWriter;
+import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.RowLocation;
+
+/**
+ * WRITE_CHUNKS for loaded rows: sorts one partitioned table's rows of a chunk and those of its children, and shuffles
+ * blocks of (key, chunk, row) by index shard.
+ */
+final class ChunkAssembler {
+    private final LoadPhase phase;
+    private final int chunk;
+    private final int table;
+    private final ChunkWriter writer;
+    private final ExecutionContext context;
+    /** The number of a parent ID is its row. */
+    private final IdTable parents = new IdTable();
+
+    private final IdTable unknownParents = new IdTable();
+    private final LongArrayList indexKeys = new LongArrayList();
+
+    ChunkAssembler(LoadPhase phase, int chunk, int table, ChunkWriter writer, ExecutionContext context) {
+        this.phase = phase;
+        this.chunk = chunk;
+        this.table = table;
+        this.writer = writer;
+        this.context = context;
+    }
+
+    void writeTables(UnitFileWriter output) {
+        TableSchema schema = phase.getTable(table);
+        try (StableSorter sorter = sortByPosition(table)) {
+            writer.writeTable(
+                    schema.name(),
+                    sorter.finish(rows ->
+                            addIds(parents, rows.getColumn(schema.idColumn()), IntStream.range(0, rows.rowCount()))));
+        }
+        try (StableSorter sorter = sortByPosition(phase.getOverlapTable(table))) {
+            writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
+        }
+        for (int child : phase.findChildren(table)) {
+            writeChildren(child);
+        }
+        writeIndexEntries(output);
+    }
+
+    private StableSorter sortByPosition(int shuffledTable) {
+        TableSchema schema = phase.getTable(table);
+        StableSorter sorter = new StableSorter(schema, DataType.BIGINT, context);
+        phase.getInput().readPartition(RowRoutes.getPartition(shuffledTable, chunk), (sequence, rows) -> {
+            long[] indexes = new long[rows.rowCount()];
+            Arrays.setAll(indexes, Positions.getPositions(schema, rows)::getIndex);
+            sorter.add(sequence, rows, new LongColumn(indexes, null), null);
+        });
+        return sorter;
+    }
+
+    private void writeChildren(int child) {
+        TableSchema schema = phase.getTable(child);
+        int[] offsets = new int[parents.getSize() + 1];
+        try (StableSorter children = new StableSorter(schema, DataType.INTEGER, context);
+                StableSorter orphans = new StableSorter(
+                        schema, schema.columns().get(schema.idColumn()).type(), context)) {
+            phase.getInput().readPartition(RowRoutes.getPartition(child, chunk), (sequence, rows) -> {
+                ColumnVector ids = rows.getColumn(schema.idColumn());
+                int[] parentRows = new int[rows.rowCount()];
+                IntArrayList childRows = new IntArrayList(rows.rowCount());
+                IntArrayList orphanRows = new IntArrayList();
+                for (int row = 0; row < parentRows.length; row++) {
+                    parentRows[row] = parents.find(ids, row);
+                    if (parentRows[row] == IdTable.ABSENT) {
+                        orphanRows.add(row);
+                    } else {
+                        childRows.add(row);
+                        offsets[parentRows[row] + 1]++;
+                    }
+                }
+                children.add(sequence, rows, new IntColumn(parentRows, null), orphanRows.isEmpty() ? null : childRows);
+                if (!orphanRows.isEmpty()) {
+                    orphans.add(sequence, rows, ids, orphanRows);
+                    addIds(unknownParents, ids, orphanRows.intStream().filter(row -> !ids.isNull(row)));
+                }
+            });
+            for (int parent = 0; parent < parents.getSize(); parent++) {
+                offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
+            }
+            writer.writeChildren(
+                    schema.name(), offsets, concatenate(children.finish(_ -> {}), orphans.finish(_ -> {})));
+        }
+    }
+
+    private void addIds(IdTable target, ColumnVector ids, IntStream rows) {
+        rows.forEach(row -> {
+            int size = target.getSize();
+            if (target.add(ids, row) == size) {
+                indexKeys.add(IdKeys.getKey(ids, row));
+            }
+        });
+    }
+
+    private void writeIndexEntries(UnitFileWriter output) {
+        int entryCount = indexKeys.size();
+        int[] chunks = new int[entryCount];
+        int[] rows = new int[entryCount];
+        RowRoutes routes = new RowRoutes(table);
+        for (int entry = 0; entry < entryCount; entry++) {
+            chunks[entry] = chunk;
+            rows[entry] = entry < parents.getSize() ? entry : RowLocation.ORPHANS;
+            routes.add(
+                    entry,
+                    IdKeys.getShard(
+                            indexKeys.getLong(entry),
+                            phase.getContext().getTables(table).getIndexShardCount()));
+        }
+        output.writeRows(
+                0,
+                new Batch(
+                        entryCount,
+                        List.of(
+                                new LongColumn(indexKeys.elements(), null),
+                                new IntColumn(chunks, null),
+                                new IntColumn(rows, null))),
+                routes);
+    }
+
+    private static BatchSource concatenate(BatchSource first, BatchSource second) {
+        Deque<BatchSource> sources = new ArrayDeque<>(List.of(first, second));
+        return () -> {
+            for (; !sources.isEmpty(); sources.removeFirst()) {
+                Batch batch = sources.getFirst().readBatch();
+                if (batch != null) {
+                    return batch;
+                }
+            }
+            return null;
+        };
+    }
+}

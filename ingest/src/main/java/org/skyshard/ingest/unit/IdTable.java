@@ -1,0 +1,52 @@
+package org.skyshard.ingest.unit;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+
+/** Numbers distinct integer or VARCHAR IDs in the order of their insertion. For one thread. */
+final class IdTable {
+    static final int ABSENT = -1;
+
+    private final Long2IntOpenHashMap integers = new Long2IntOpenHashMap();
+    private final Object2IntOpenHashMap<String> strings = new Object2IntOpenHashMap<>();
+
+    IdTable() {
+        integers.defaultReturnValue(ABSENT);
+        strings.defaultReturnValue(ABSENT);
+    }
+
+    int getSize() {
+        return integers.size() + strings.size();
+    }
+
+    /** Returns the number of a non-NULL ID; that of a new ID is the previous size. */
+    int add(ColumnVector ids, int row) {
+        int size = getSize();
+        int number = ids instanceof BytesColumn text
+                ? strings.putIfAbsent(getString(text, row), size)
+                : integers.putIfAbsent(getInteger(ids, row), size);
+        return number == ABSENT ? size : number;
+    }
+
+    /** Returns {@link #ABSENT} for NULL and for an ID that was not added. */
+    int find(ColumnVector ids, int row) {
+        if (ids.isNull(row)) {
+            return ABSENT;
+        }
+        return ids instanceof BytesColumn text
+                ? strings.getInt(getString(text, row))
+                : integers.get(getInteger(ids, row));
+    }
+
+    private static long getInteger(ColumnVector ids, int row) {
+        return ids instanceof LongColumn longs ? longs.values()[row] : ((IntColumn) ids).values()[row];
+    }
+
+    private static String getString(BytesColumn ids, int row) {
+        return ids.dictionary().getString(ids.codes()[row]);
+    }
+}

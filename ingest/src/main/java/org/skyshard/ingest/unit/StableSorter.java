@@ -1,0 +1,72 @@
+package org.skyshard.ingest.unit;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.sort.ExternalSorter;
+import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.plan.SortKey;
+
+/** Sorts shuffled rows by a key in bounded memory, keeping the input order of equal keys. For one thread. */
+final class StableSorter implements AutoCloseable {
+    private final int columnCount;
+    private final ExternalSorter sorter;
+
+    /** NULL keys sort last. */
+    StableSorter(TableSchema table, DataType keyType, ExecutionContext context) {
+        columnCount = table.columns().size();
+        List<DataType> types = new ArrayList<>(ColumnTypes.getTypes(table.columns()));
+        types.addAll(List.of(keyType, DataType.BIGINT));
+        sorter = new ExternalSorter(types, List.of(createKey(columnCount), createKey(columnCount + 1)), context);
+    }
+
+    /** Returns the input order of a block's rows. */
+    private static LongColumn createSequences(long blockSequence, int rowCount) {
+        return new LongColumn(
+                LongStream.range(blockSequence, blockSequence + rowCount).toArray(), null);
+    }
+
+    /** Adds all rows, or only {@code selectedRows}. */
+    void add(long blockSequence, Batch rows, ColumnVector keys, @Nullable IntArrayList selectedRows) {
+        List<ColumnVector> columns = new ArrayList<>(rows.columns());
+        columns.addAll(List.of(keys, createSequences(blockSequence, rows.rowCount())));
+        Batch batch = new Batch(rows.rowCount(), columns);
+        sorter.add(new PlainRowBatch(
+                selectedRows == null ? batch : Batches.gather(batch, selectedRows.elements(), 0, selectedRows.size())));
+    }
+
+    /** Returns the sorted rows; {@code observer} sees each batch before it is returned. */
+    BatchSource finish(Consumer<Batch> observer) {
+        BatchSource sorted = sorter.finish();
+        return () -> {
+            Batch batch = sorted.readBatch();
+            if (batch == null) {
+                return null;
+            }
+            Batch rows = new Batch(batch.rowCount(), batch.columns().subList(0, columnCount));
+            observer.accept(rows);
+            return rows;
+        };
+    }
+
+    @Override
+    public void close() {
+        sorter.close();
+    }
+
+    private static SortKey createKey(int column) {
+        return SortKey.newBuilder().setColumn(column).build();
+    }
+}

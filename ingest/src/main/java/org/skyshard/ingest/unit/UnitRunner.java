@@ -1,0 +1,114 @@
+package org.skyshard.ingest.unit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.Peers;
+import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.proto.PhaseKey;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.ingest.shuffle.UnitStore;
+import org.skyshard.storage.ChunkWriter;
+import org.skyshard.storage.ReleaseFiles;
+import org.skyshard.storage.StoredFile;
+
+/**
+ * Runs units on a worker. A unit's output depends only on its request and context, so any attempt can replace any other.
+ * A unit that finished here before is not repeated, which is how loads resume. Thread-safe.
+ */
+public final class UnitRunner {
+    private final NodeRuntime runtime;
+    private final FileStore files;
+    private final UnitStore store;
+    private final long sortBytes;
+
+    /** {@code sortBytes} is the memory in which one unit sorts before it spills. */
+    public UnitRunner(NodeRuntime runtime, UnitStore store, long sortBytes) {
+        this.runtime = runtime;
+        this.store = store;
+        this.sortBytes = sortBytes;
+        files = runtime.getFileStore();
+    }
+
+    /** The unit's release files are checksummed and fsynced later, when the release is staged. */
+    public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException {
+        PhaseKey key = phase.getContext().getKey();
+        UnitResult stored = store.findResult(key, request.getUnit());
+        if (stored != null && getReleaseFiles(key, stored).stream().allMatch(this::isIntact)) {
+            runtime.getCounters().getCounter("ingest_units_reused").increment();
+            return stored;
+        }
+        try (UnitResources resources = new UnitResources(new MemoryBudget(sortBytes, null), files);
+                UnitFileWriter output = store.createWriter(key, request.getUnit())) {
+            resources.reserveDisk(0);
+            UnitResult result = computeResult(phase, request, resources, output);
+            for (FileInfo file : getReleaseFiles(key, result)) {
+                resources.checkCancelled();
+                Path path = files.resolvePath(file.name());
+                Files.createDirectories(path.getParent());
+                Files.move(resources.getDirectory().resolve(file.name()), path, StandardCopyOption.ATOMIC_MOVE);
+            }
+            output.commit(result);
+            runtime.getCounters().getCounter("ingest_units_run").increment();
+            return result;
+        }
+    }
+
+    /** Copies the unit's release files to its other replicas. */
+    public void replicateFiles(PhaseKey key, UnitRequest request, UnitResult result) {
+        NodeInfo localNode = runtime.getLocalNode();
+        for (Peer replica : request.getReplicasList()) {
+            if (!replica.getId().equals(localNode.id())) {
+                for (FileInfo file : getReleaseFiles(key, result)) {
+                    NodeInfo target = Peers.toNodeInfo(replica);
+                    if (!runtime.getRemoteFiles().verifyFile(target, file, true)) {
+                        runtime.getRemoteFiles().copyFile(target, file, List.of(localNode));
+                    }
+                }
+            }
+        }
+    }
+
+    private static UnitResult computeResult(
+            LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) {
+        return switch (phase.getContext().getKey().getPhase()) {
+            case INSPECT -> InputSplits.inspectFile(request.getSplits(0));
+            case READ_KEYS -> new KeyReader(phase, request.getSplits(0), output).readKeys();
+            case RESOLVE_KEYS -> new KeyResolver(phase, request.getTable(), request.getPartition()).resolveKeys(output);
+            case ROUTE_ROWS -> new RowRouter(phase, request.getSplits(0), output).routeRows();
+            case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
+            case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();
+            case WRITE_REPLICATED -> new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();
+            case PHASE_UNSPECIFIED, UNRECOGNIZED ->
+                throw new SkyshardException(
+                        ErrorCode.INTERNAL,
+                        "unknown load phase " + phase.getContext().getKey().getPhaseValue());
+        };
+    }
+
+    private boolean isIntact(FileInfo file) {
+        return files.containsFile(file.name())
+                && files.computeFileInfo(file.name()).equals(file);
+    }
+
+    private static List<FileInfo> getReleaseFiles(PhaseKey key, UnitResult result) {
+        List<StoredFile> stored = result.hasFile()
+                ? List.of(ReleaseFiles.toStoredFile(key.getDirectory(), result.getFile()))
+                : ChunkWriter.listFiles(key.getDirectory(), result.getChunk());
+        return stored.stream()
+                .map(file -> new FileInfo(file.name(), file.size(), file.checksum()))
+                .toList();
+    }
+}

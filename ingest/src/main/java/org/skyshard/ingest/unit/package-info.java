@@ -1,0 +1,2 @@
+/** What a worker does for one unit of each phase of a load. */
+package org.skyshard.ingest.unit;
