@@ -1,16 +1,47 @@
 package org.skyshard.tap;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import org.skyshard.cluster.NodeConfiguration;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.tap.console.ConsoleRoutes;
+import org.skyshard.tap.format.ResultStreamer;
+import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.RequestSettings;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.monitoring.MonitoringRoutes;
+import org.skyshard.tap.monitoring.QueryLog;
+import org.skyshard.tap.monitoring.QueryRecorder;
+import org.skyshard.tap.protocol.CapabilitiesDocument;
+import org.skyshard.tap.protocol.ErrorDocuments;
+import org.skyshard.tap.protocol.JobReadRoutes;
+import org.skyshard.tap.protocol.JobWriteRoutes;
+import org.skyshard.tap.protocol.ProtocolContext;
+import org.skyshard.tap.protocol.QuotaEnforcer;
+import org.skyshard.tap.protocol.ResultSender;
+import org.skyshard.tap.protocol.SyncRoutes;
+import org.skyshard.tap.protocol.UploadReader;
+import org.skyshard.tap.protocol.VosiRoutes;
 import org.skyshard.tap.security.Authenticator;
 
 /** A coordinator's HTTP server: TAP, the console, monitoring and the operator routes. */
 public final class TapServer implements AutoCloseable {
-    private final Authenticator authenticator;
-    private final HttpListener listener;
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final String url;
 
     /** Starts listening. */
@@ -18,15 +49,83 @@ public final class TapServer implements AutoCloseable {
         TapConfiguration configuration = options.configurationFile() == null
                 ? TapConfiguration.DEFAULT
                 : TapConfiguration.readFile(options.configurationFile());
-        authenticator = new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous());
-        HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
-        RequestSettings settings =
-                new RequestSettings(configuration.publicUrl(), options.directory(), configuration.getUploadByteLimit());
-        Router router = new Router(authenticator, settings, (call, message) -> call.sendText(message), _ -> {});
-        additionalRoutes.forEach(routes -> routes.addRoutes(router));
-        listener = new HttpListener(options, configuration, router);
-        url = (configuration.tls() == null ? "http://" : "https://")
-                + HostAndPort.fromParts(options.host(), listener.getPort());
+        try {
+            Authenticator authenticator = addResource(
+                    new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous()));
+            HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
+            Router router = createRouter(options, configuration, authenticator, backend);
+            additionalRoutes.forEach(routes -> routes.addRoutes(router));
+            HttpListener listener = addResource(new HttpListener(options, configuration, router));
+            url = (configuration.tls() == null ? "http://" : "https://")
+                    + HostAndPort.fromParts(options.host(), listener.getPort());
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    /** Serves a coordinator. Its setting {@code http.configuration} names the configuration file. */
+    public static TapServer start(NodeRuntime runtime, CoordinatorNode coordinator) {
+        NodeConfiguration node = runtime.getConfiguration();
+        TapOptions options = new TapOptions(
+                node.bindHost(),
+                node.httpPort(),
+                node.dataDirectory().resolve("http"),
+                node.settings().findString("http.configuration").map(Path::of).orElse(null));
+        return new TapServer(
+                options,
+                new ClusterBackend(runtime, coordinator.getQueryService(), coordinator.getJobService()),
+                List.of());
+    }
+
+    private Router createRouter(
+            TapOptions options, TapConfiguration configuration, Authenticator authenticator, TapBackend backend)
+            throws IOException {
+        Path uploadDirectory = Files.createDirectories(options.directory().resolve("uploads"));
+        MoreFiles.deleteDirectoryContents(uploadDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmThreadMetrics().bindTo(registry);
+        long maxUploadBytes = configuration.getUploadByteLimit();
+        ProtocolContext context = new ProtocolContext(
+                addResource(new UploadReader(uploadDirectory, maxUploadBytes, configuration.getUploadRowLimit())),
+                new ResultSender(addResource(
+                        new ResultStreamer(Math.max(2, Runtime.getRuntime().availableProcessors() / 2)))),
+                new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
+                new QueryRecorder(
+                        registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
+        Router router = new Router(
+                authenticator,
+                new RequestSettings(configuration.publicUrl(), uploadDirectory, maxUploadBytes),
+                new ErrorDocuments(),
+                context.recorder()::countResponse);
+        List.of(
+                        new SyncRoutes(backend.getQueryService(), addResource(new DisconnectMonitor()), context),
+                        new JobReadRoutes(backend.getJobService(), context),
+                        new JobWriteRoutes(backend.getJobService(), context),
+                        new VosiRoutes(
+                                backend, new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes)),
+                        new MonitoringRoutes(backend, registry),
+                        new ConsoleRoutes(backend))
+                .forEach(routes -> routes.addRoutes(router));
+        return router;
+    }
+
+    private static List<String> listSecurityMethods(Authenticator authenticator) {
+        List<String> methods = new ArrayList<>();
+        if (authenticator.hasCredentials()) {
+            if (authenticator.allowsAnonymous()) {
+                methods.add("");
+            }
+            methods.add("ivo://ivoa.net/sso#BasicAA");
+            methods.add("ivo://ivoa.net/sso#OAuth");
+        }
+        return methods;
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
     }
 
     /** Returns the base URL of the address that the server listens on. */
@@ -36,7 +135,12 @@ public final class TapServer implements AutoCloseable {
 
     @Override
     public void close() {
-        listener.close();
-        authenticator.close();
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                throw SkyshardException.classify(e);
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.tapschema;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.skyshard.planner.Planner;
 
 /** Writes names as a client must type them in ADQL. */
 public final class AdqlIdentifiers {
@@ -18,7 +19,7 @@ public final class AdqlIdentifiers {
     public static String formatIdentifier(String name) {
         String word = name.toUpperCase(Locale.ROOT);
         // SQL reserves DEC; ADQL does not.
-        boolean reserved = !word.equals("DEC") && ADQL_WORDS.contains(word);
+        boolean reserved = !word.equals("DEC") && (ADQL_WORDS.contains(word) || Planner.isReservedWord(word));
         return reserved || !REGULAR_IDENTIFIER.matcher(name).matches() ? quoteIdentifier(name) : name;
     }
 

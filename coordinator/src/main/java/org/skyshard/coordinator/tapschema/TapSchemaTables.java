@@ -1,18 +1,11 @@
 package org.skyshard.coordinator.tapschema;
 
 import static com.google.common.base.Strings.emptyToNull;
-import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
-import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
-import org.skyshard.common.schema.TableKind;
-import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.coordinator.tapschema.PublishedSchema.Column;
 import org.skyshard.coordinator.tapschema.PublishedSchema.ForeignKey;
@@ -88,30 +81,7 @@ public final class TapSchemaTables {
     }
 
     private static AttachedTable buildTable(Table table, BatchBuilder builder) {
-        Batch batch = builder.build();
-        int rowCount = batch.rowCount();
-        List<ColumnSchema> columns =
-                table.columns().stream().map(Column::source).toList();
-        List<ColumnStatistics> statistics = batch.columns().stream()
-                .map(vector -> new ColumnStatistics(
-                        IntStream.range(0, rowCount).filter(vector::isNull).count(),
-                        Double.NEGATIVE_INFINITY,
-                        Double.POSITIVE_INFINITY,
-                        rowCount,
-                        16L * rowCount))
-                .toList();
-        return new AttachedTable(
-                new TableSchema(
-                        table.name(),
-                        TableKind.ATTACHED,
-                        table.description(),
-                        columns,
-                        NO_COLUMN,
-                        NO_COLUMN,
-                        NO_COLUMN,
-                        "",
-                        rowCount,
-                        statistics),
-                List.of(batch));
+        return AttachedTables.createTable(
+                table.name(), table.columns().stream().map(Column::source).toList(), List.of(builder.build()));
     }
 }

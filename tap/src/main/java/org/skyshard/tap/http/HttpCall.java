@@ -13,6 +13,7 @@ import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -118,6 +119,10 @@ public final class HttpCall {
         sendBytes(contentType, ByteBuffer.wrap(text.getBytes(UTF_8)));
     }
 
+    public void sendXml(String document) throws IOException {
+        sendText("text/xml;charset=utf-8", document);
+    }
+
     /** Sends the headers and the whole body in one write. */
     public void sendBytes(String contentType, ByteBuffer body) throws IOException {
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
@@ -133,7 +138,20 @@ public final class HttpCall {
 
     /** Sends part of the body. The response is complete only after a last write, or when the handler returns. */
     public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
+        if (!last
+                && !response.isCommitted()
+                && supportsChunks()
+                && !response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
+            // For a request with "Connection: close", Jetty would otherwise end the body by closing the connection,
+            // and a truncated body would look complete.
+            response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+        }
         Content.Sink.write(response, last, bytes);
+    }
+
+    /** Returns false for HTTP/1.0, whose clients detect a truncated body only by its Content-Length. */
+    public boolean supportsChunks() {
+        return request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_0;
     }
 
     /** Returns an unbuffered stream for the body. Closing it does not end the response, so a failure still breaks it. */
@@ -150,10 +168,6 @@ public final class HttpCall {
                 writeBody(ByteBuffer.wrap(bytes, offset, length), false);
             }
         };
-    }
-
-    public boolean isCommitted() {
-        return response.isCommitted();
     }
 
     /**

@@ -1,0 +1,79 @@
+package org.skyshard.cli.job;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import org.skyshard.cli.query.ConnectionOptions;
+import org.skyshard.cli.query.JobWaiter;
+import org.skyshard.cli.query.OutputOptions;
+import org.skyshard.cli.query.TextTable;
+import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.TapClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code skyshard job}. */
+@Command(name = "job", mixinStandardHelpOptions = true, description = "Manage your asynchronous queries.")
+public final class JobCommand {
+    @Command(name = "list", mixinStandardHelpOptions = true, description = "List your jobs, newest first.")
+    void listJobs(
+            @Mixin ConnectionOptions connection,
+            @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.")
+                    int limit) {
+        try (TapClient client = connection.createClient()) {
+            List<List<String>> rows = client.listJobs(limit).stream()
+                    .map(job -> List.of(job.id(), job.phase(), job.creationTime(), job.runId()))
+                    .toList();
+            TextTable.printRows(List.of("ID", "PHASE", "CREATED", "RUN ID"), rows, System.out);
+        }
+    }
+
+    @Command(name = "status", mixinStandardHelpOptions = true, description = "Show a job's phase and progress.")
+    void printStatus(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+        try (TapClient client = connection.createClient()) {
+            JobSummary job = client.getJob(jobId);
+            printField("id", job.id());
+            printField("phase", JobWaiter.describeProgress(job));
+            printField("created", job.creationTime());
+            printField("release", job.release());
+            printField("rows", job.phase().equals("COMPLETED") ? Long.toString(job.rowCount()) : "");
+            printField("error", job.error() == null ? "" : job.error().getMessage());
+            printField("query", Ascii.truncate(job.query(), 2000, "..."));
+        }
+    }
+
+    @Command(name = "result", mixinStandardHelpOptions = true, description = "Wait for a job and write its result.")
+    void writeResult(
+            @Mixin ConnectionOptions connection,
+            @Mixin OutputOptions output,
+            @Parameters(paramLabel = "ID") String jobId) {
+        String format = output.getResponseFormat();
+        try (TapClient client = connection.createClient()) {
+            JobWaiter.waitForCompletion(client, jobId);
+            output.writeResult(client.openResult(jobId, format));
+        }
+    }
+
+    @Command(name = "cancel", mixinStandardHelpOptions = true, description = "Abort a job that has not finished.")
+    void cancelJob(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+        try (TapClient client = connection.createClient()) {
+            client.abortJob(jobId);
+            System.out.println("job " + jobId + " is " + client.getJob(jobId).phase());
+        }
+    }
+
+    @Command(name = "delete", mixinStandardHelpOptions = true, description = "Delete a job and its result.")
+    void deleteJob(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+        try (TapClient client = connection.createClient()) {
+            client.deleteJob(jobId);
+            System.out.println("job " + jobId + " is deleted");
+        }
+    }
+
+    private static void printField(String name, String value) {
+        if (!value.isEmpty()) {
+            System.out.printf("%-8s %s%n", name + ":", TextTable.formatValue(value));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The job command. */
+package org.skyshard.cli.job;

@@ -1,0 +1,118 @@
+package org.skyshard.cli.query;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapResult;
+import picocli.CommandLine.Option;
+
+/** The format and destination of a result. */
+public final class OutputOptions {
+    private static final String TABLE_FORMAT = "table";
+
+    @Option(
+            names = {"-f", "--format"},
+            paramLabel = "FORMAT",
+            description = "table, csv, tsv, votable, votable/td, fits or parquet. Default: by the output file's"
+                    + " extension, table on a terminal, otherwise csv.")
+    private @Nullable String format;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE",
+            description = "Write to this file, which appears only once it is complete.")
+    private @Nullable Path outputFile;
+
+    /** Returns the value of RESPONSEFORMAT, after checking that the output can be written. */
+    public String getResponseFormat() {
+        if (outputFile != null
+                && (Files.isDirectory(outputFile)
+                        || !Files.isDirectory(outputFile.toAbsolutePath().resolveSibling("")))) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "--output " + outputFile + " is not a file in an existing directory");
+        }
+        return getFormat().equals(TABLE_FORMAT) ? "csv" : getFormat();
+    }
+
+    /** Writes and closes the result. Only the result goes to standard output. */
+    public void writeResult(TapResult result) {
+        try (result) {
+            if (outputFile == null) {
+                writeBody(result, System.out);
+            } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
+                writeFile(result, outputFile);
+            } else {
+                Path partialFile =
+                        outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".part");
+                partialFile.toFile().deleteOnExit();
+                writeFile(result, partialFile);
+                Files.move(partialFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (IOException e) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + e.getMessage(), e);
+        }
+        if (result.overflow()) {
+            System.err.println("warning: --max-rows truncated the result to " + result.rowCount() + " rows");
+        }
+        if (StatusLine.isTerminal()) {
+            System.err.printf(Locale.ROOT, "%,d rows from release %s%n", result.rowCount(), result.release());
+        }
+    }
+
+    private void writeFile(TapResult result, Path file) throws IOException {
+        try (OutputStream stream = Files.newOutputStream(file)) {
+            writeBody(result, new PrintStream(stream));
+        }
+    }
+
+    private void writeBody(TapResult result, PrintStream output) throws IOException {
+        if (getFormat().equals(TABLE_FORMAT)) {
+            TextTable.printResult(result, output);
+            checkOutput(output);
+            return;
+        }
+        InputStream body = result.body();
+        byte[] buffer = new byte[1 << 20];
+        try (StatusLine status = new StatusLine()) {
+            long byteCount = 0;
+            for (int length; (length = body.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+                output.write(buffer, 0, length);
+                checkOutput(output);
+                byteCount += length;
+                if (outputFile != null) {
+                    status.showText("received " + (byteCount >> 20) + " MiB");
+                }
+            }
+        }
+    }
+
+    private static void checkOutput(PrintStream output) throws IOException {
+        if (output.checkError()) {
+            throw new IOException("cannot write the output (closed pipe or full disk)");
+        }
+    }
+
+    private String getFormat() {
+        if (format != null) {
+            return format;
+        } else if (outputFile == null) {
+            return StatusLine.isTerminal() ? TABLE_FORMAT : "csv";
+        }
+        String extension = MoreFiles.getFileExtension(outputFile).toLowerCase(Locale.ROOT);
+        return switch (extension) {
+            case "tsv", "fits", "parquet", "votable" -> extension;
+            case "vot", "xml" -> "votable";
+            default -> "csv";
+        };
+    }
+}

@@ -1,0 +1,71 @@
+package org.skyshard.cli.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code skyshard query}. */
+@Command(name = "query", mixinStandardHelpOptions = true, description = "Run an ADQL query and write its result.")
+public final class QueryCommand implements Callable<Integer> {
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Option(
+            names = "--async",
+            description = "Run as a durable job: print its ID to standard error, wait, and write the result.")
+    private boolean asynchronous;
+
+    @Option(names = "--detach", description = "Start a durable job, print its ID and exit.")
+    private boolean detached;
+
+    @Option(names = "--max-rows", paramLabel = "N", description = "Return at most N rows (MAXREC).")
+    private @Nullable Long rowLimit;
+
+    @Option(names = "--upload", paramLabel = "NAME=FILE", description = "Attach a file as the table TAP_UPLOAD.NAME.")
+    private Map<String, Path> uploads = new LinkedHashMap<>();
+
+    @Parameters(paramLabel = "SQL", description = "The query, or - to read it from standard input.")
+    private String sql = "";
+
+    @Override
+    public Integer call() throws IOException {
+        TapQuery query = createQuery();
+        try (TapClient client = connection.createClient()) {
+            if (detached) {
+                System.out.println(client.submitJob(query));
+            } else if (asynchronous) {
+                String jobId = client.submitJob(query);
+                System.err.println("job " + jobId);
+                JobWaiter.waitForCompletion(client, jobId);
+                output.writeResult(client.openResult(jobId));
+            } else {
+                output.writeResult(client.executeQuery(query));
+            }
+        }
+        return 0;
+    }
+
+    private TapQuery createQuery() throws IOException {
+        String responseFormat = output.getResponseFormat();
+        TapQuery query =
+                new TapQuery(sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql, responseFormat);
+        for (Map.Entry<String, Path> upload : uploads.entrySet()) {
+            query = query.withUpload(upload.getKey(), upload.getValue());
+        }
+        return rowLimit == null ? query : query.withParameter("MAXREC", rowLimit.toString());
+    }
+}

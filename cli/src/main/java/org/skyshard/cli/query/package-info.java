@@ -1,0 +1,2 @@
+/** The query and user commands. */
+package org.skyshard.cli.query;

@@ -1,0 +1,132 @@
+package org.skyshard.tap;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.storage.ChunkEntry;
+import org.skyshard.storage.ReleaseManifest;
+
+/** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
+final class ClusterBackend implements TapBackend {
+    private final NodeRuntime runtime;
+    private final QueryService queryService;
+    private final JobService jobService;
+    private final Cache<String, List<Chunk>> chunksByManifestHash =
+            Caffeine.newBuilder().maximumSize(4).build();
+
+    ClusterBackend(NodeRuntime runtime, QueryService queryService, JobService jobService) {
+        this.runtime = runtime;
+        this.queryService = queryService;
+        this.jobService = jobService;
+    }
+
+    @Override
+    public QueryService getQueryService() {
+        return queryService;
+    }
+
+    @Override
+    public JobService getJobService() {
+        return jobService;
+    }
+
+    @Override
+    public PublishedReleases getReleases() {
+        List<ReleaseSchema> releases = new ArrayList<>();
+        String currentName = null;
+        for (ReleaseStatus status : runtime.getReleaseCatalog().listReleases()) {
+            if (status.state() != ReleaseState.PUBLISHED) {
+                continue;
+            }
+            try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(status.name())) {
+                releases.add(release.getManifest().getSchema());
+                currentName = status.current() ? status.name() : currentName;
+            } catch (SkyshardException e) {
+                // NOT_FOUND means that the release was dropped since the listing.
+                if (e.getCode() != ErrorCode.NOT_FOUND) {
+                    throw e;
+                }
+            }
+        }
+        return new PublishedReleases(releases, currentName);
+    }
+
+    @Override
+    public List<Chunk> listChunks(String releaseName) {
+        try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(releaseName)) {
+            ReleaseManifest manifest = release.getManifest();
+            return chunksByManifestHash.get(
+                    manifest.getHash(),
+                    _ -> IntStream.range(0, manifest.getChunkCount())
+                            .mapToObj(chunkId -> describeChunk(manifest, manifest.getChunk(chunkId)))
+                            .toList());
+        }
+    }
+
+    private static Chunk describeChunk(ReleaseManifest manifest, ChunkEntry chunk) {
+        long rowCount = chunk.getTablesList().stream()
+                .filter(table ->
+                        manifest.getSchema().tables().get(table.getTable()).kind() == TableKind.PARTITIONED)
+                .mapToLong(table -> table.getRows().getRowCount())
+                .sum();
+        return new Chunk(chunk.getOrder(), chunk.getCell(), rowCount);
+    }
+
+    @Override
+    public ReplicaHealth getReplicaHealth(String releaseName) {
+        try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(releaseName)) {
+            Placement placement = release.getPlacement();
+            int[] liveCounts = placement.getWorkerIds().stream()
+                    .mapToInt(id -> runtime.getMembership().findNode(id).isPresent() ? 1 : 0)
+                    .toArray();
+            List<DegradedChunk> degradedChunks = new ArrayList<>();
+            for (int chunkId = 0; chunkId < release.getManifest().getChunkCount(); chunkId++) {
+                int liveCount = 0;
+                for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
+                    liveCount += liveCounts[placement.getWorkerIndex(chunkId, rank)];
+                }
+                if (liveCount < placement.getReplicaCount()) {
+                    degradedChunks.add(new DegradedChunk(chunkId, liveCount));
+                }
+            }
+            return new ReplicaHealth(placement.getReplicaCount(), degradedChunks);
+        }
+    }
+
+    @Override
+    public List<NodeInfo> listNodes() {
+        return ImmutableList.<NodeInfo>builder()
+                .addAll(runtime.getMembership().getCoordinators())
+                .addAll(runtime.getMembership().getWorkers())
+                .build();
+    }
+
+    @Override
+    public List<String> findReadinessProblems() {
+        Membership membership = runtime.getMembership();
+        List<String> problems = new ArrayList<>();
+        if (!membership.isConnected()) {
+            problems.add("the coordinator is not connected to a metadata quorum");
+        }
+        if (membership.getWorkers().isEmpty()) {
+            problems.add("no worker is registered");
+        }
+        return problems;
+    }
+}

@@ -1,0 +1,68 @@
+package org.skyshard.tap.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+
+/** Writes CSV or TSV with a header line and the quoting of RFC 4180. NULL is an empty field, and '' is {@code ""}. */
+final class DelimitedEncoder implements ResultEncoder {
+    private final List<ColumnSchema> columns;
+    private final char delimiter;
+    private final OutputBuffer output;
+
+    DelimitedEncoder(List<ColumnSchema> columns, char delimiter, OutputBuffer output) {
+        this.columns = columns;
+        this.delimiter = delimiter;
+        this.output = output;
+        for (int index = 0; index < columns.size(); index++) {
+            byte[] name = columns.get(index).name().getBytes(UTF_8);
+            appendString(name, 0, name.length);
+            output.write(index + 1 < columns.size() ? delimiter : '\n');
+        }
+    }
+
+    @Override
+    public void encodeBatch(Batch batch) {
+        ValueText[] values = new ValueText[columns.size()];
+        Arrays.setAll(
+                values,
+                index -> ValueText.create(
+                        batch.getColumn(index), columns.get(index).type(), output, this::appendString));
+        for (int row = 0; row < batch.rowCount(); row++) {
+            int rowStart = output.getSize();
+            values[0].appendValue(row);
+            for (int index = 1; index < values.length; index++) {
+                output.write(delimiter);
+                values[index].appendValue(row);
+            }
+            if (output.getSize() == rowStart) {
+                // pandas and astropy skip blank lines, which would lose the row.
+                output.appendText("\"\"");
+            }
+            output.write('\n');
+        }
+    }
+
+    private void appendString(byte[] data, int start, int end) {
+        boolean quoted = start == end || data[start] == ' ' || data[end - 1] == ' ';
+        for (int index = start; index < end && !quoted; index++) {
+            byte value = data[index];
+            quoted = value == delimiter || value == '"' || (value >= 0 && value < ' ');
+        }
+        if (!quoted) {
+            output.write(data, start, end - start);
+            return;
+        }
+        output.write('"');
+        for (int index = start; index < end; index++) {
+            if (data[index] == '"') {
+                output.write('"');
+            }
+            output.write(data[index]);
+        }
+        output.write('"');
+    }
+}

@@ -1,0 +1,87 @@
+package org.skyshard.tap.format;
+
+import java.util.OptionalLong;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+
+/** The layout of one FITS column, which depends on its values: the width of text, and an unused integer for NULL. */
+final class FitsColumn {
+    private final String name;
+    private final DataType type;
+    private final long minimum;
+    private int maxLength = 1;
+    private boolean hasNullIntegers;
+
+    /** Bit i is set if the value {@code minimum + i} occurs. */
+    private long lowestValues;
+
+    FitsColumn(String name, DataType type) {
+        this.name = name;
+        this.type = type;
+        minimum = -1L << (8 * BinaryValues.getWidth(type) - 1);
+    }
+
+    void addValues(ColumnVector vector, int rowCount) {
+        if (vector instanceof BytesColumn strings) {
+            for (int row = 0; row < rowCount; row++) {
+                if (!strings.isNull(row)) {
+                    maxLength = Math.max(maxLength, strings.dictionary().getLength(strings.codes()[row]));
+                }
+            }
+        } else if (vector instanceof IntColumn integers) {
+            for (int row = 0; row < rowCount; row++) {
+                addInteger(integers.isNull(row), integers.values()[row]);
+            }
+        } else if (vector instanceof LongColumn integers) {
+            for (int row = 0; row < rowCount; row++) {
+                addInteger(integers.isNull(row), integers.values()[row]);
+            }
+        }
+    }
+
+    private void addInteger(boolean isNull, long value) {
+        hasNullIntegers |= isNull;
+        if (!isNull && value < minimum + Long.SIZE) {
+            lowestValues |= 1L << (value - minimum);
+        }
+    }
+
+    int getWidth() {
+        int width = BinaryValues.getWidth(type);
+        return width == 0 ? maxLength : needsWidening() ? 2 * width : width;
+    }
+
+    /** Returns the value of TFORM. */
+    String getForm() {
+        return switch (type) {
+            case BOOLEAN -> "L";
+            case SMALLINT, INTEGER, BIGINT -> getWidth() == 2 ? "I" : getWidth() == 4 ? "J" : "K";
+            case REAL -> "E";
+            case DOUBLE -> "D";
+            case VARCHAR, BINARY, TIMESTAMP, DECIMAL -> maxLength + "A";
+        };
+    }
+
+    /** Returns the value of TNULL, if the column has NULL integers. */
+    OptionalLong getNullValue() {
+        if (needsWidening() && type == DataType.BIGINT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "column " + name
+                            + " has NULLs and all of the 64 lowest BIGINT values, so FITS cannot mark its NULLs;"
+                            + " use another format");
+        }
+        return hasNullIntegers
+                ? OptionalLong.of(needsWidening() ? minimum - 1 : minimum + Long.numberOfTrailingZeros(~lowestValues))
+                : OptionalLong.empty();
+    }
+
+    private boolean needsWidening() {
+        return hasNullIntegers && lowestValues == -1;
+    }
+}

@@ -1,0 +1,108 @@
+package org.skyshard.tap.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growable byte array for one thread, which encoders fill directly. */
+final class OutputBuffer extends OutputStream {
+    private final StringBuilder digits = new StringBuilder(32);
+    private byte[] bytes = new byte[2048];
+    private int size;
+
+    int getSize() {
+        return size;
+    }
+
+    /** Returns the backing array, which the next append may replace. */
+    byte[] getArray() {
+        return bytes;
+    }
+
+    ByteBuffer asByteBuffer() {
+        return ByteBuffer.wrap(bytes, 0, size);
+    }
+
+    /** Appends {@code length} bytes of arbitrary content, and returns the offset of the first. */
+    int extendBy(int length) {
+        reserveBytes(length);
+        size += length;
+        return size - length;
+    }
+
+    /** Removes the first {@code length} bytes. */
+    void discardPrefix(int length) {
+        size -= length;
+        System.arraycopy(bytes, length, bytes, 0, size);
+    }
+
+    /** Exchanges the contents of two buffers without copying. */
+    void swapContents(OutputBuffer other) {
+        byte[] otherBytes = other.bytes;
+        int otherSize = other.size;
+        other.bytes = bytes;
+        other.size = size;
+        bytes = otherBytes;
+        size = otherSize;
+    }
+
+    void clear() {
+        size = 0;
+    }
+
+    @Override
+    public void write(int value) {
+        reserveBytes(1);
+        bytes[size++] = (byte) value;
+    }
+
+    @Override
+    public void write(byte[] source) {
+        write(source, 0, source.length);
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+        int start = extendBy(length);
+        System.arraycopy(source, offset, bytes, start, length);
+    }
+
+    void appendText(CharSequence text) {
+        write(text.toString().getBytes(UTF_8));
+    }
+
+    void appendLong(long value) {
+        reserveBytes(20);
+        size = NumberOutput.outputLong(value, bytes, size);
+    }
+
+    /** Appends the shortest decimal that reads back as the same double. */
+    void appendDouble(double value) {
+        digits.append(value);
+        moveDigits();
+    }
+
+    /** Appends the shortest decimal that reads back as the same float. */
+    void appendFloat(float value) {
+        digits.append(value);
+        moveDigits();
+    }
+
+    private void moveDigits() {
+        int length = digits.length();
+        int start = extendBy(length);
+        for (int index = 0; index < length; index++) {
+            bytes[start + index] = (byte) digits.charAt(index);
+        }
+        digits.setLength(0);
+    }
+
+    private void reserveBytes(int length) {
+        if (length > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), bytes.length + (bytes.length >> 1)));
+        }
+    }
+}

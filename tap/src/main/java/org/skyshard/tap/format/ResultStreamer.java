@@ -1,0 +1,146 @@
+package org.skyshard.tap.format;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.coordinator.api.QueryResult;
+
+/**
+ * Encodes results. A small one is encoded on the calling thread and written once. A large one is encoded on a bounded
+ * pool of platform threads, because virtual threads are not time-sliced and would delay lookups; the caller meanwhile
+ * writes the previous step's bytes and reads the next step's rows, so a stalled client occupies no pool thread.
+ */
+public final class ResultStreamer implements AutoCloseable {
+    /** About 1 ms of encoding in the slowest format. */
+    private static final long MAX_INLINE_VALUE_COUNT = 16 << 10;
+
+    private static final long STEP_VALUE_COUNT = 128 << 10;
+
+    /** Receives the bytes, and must be done with each buffer when it returns. */
+    public interface Output {
+        void writeBytes(ByteBuffer bytes, boolean last) throws IOException;
+    }
+
+    private final ExecutorService encoderPool;
+
+    public ResultStreamer(int threadCount) {
+        encoderPool = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
+    }
+
+    /** Writes the whole result. After a failure there is no last write, and the caller must break the connection. */
+    public void streamResult(QueryResult result, ResultFormat format, Output output) throws IOException {
+        OutputBuffer buffer = new OutputBuffer();
+        ResultEncoder encoder = format.createEncoder(result, buffer);
+        try (BatchSource source = result.openRows()) {
+            StepReader reader = new StepReader(source, result);
+            if (result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT) {
+                encodeStep(encoder, reader.readStep());
+            } else {
+                streamSteps(reader, encoder, buffer, output);
+            }
+        }
+        output.writeBytes(buffer.asByteBuffer(), true);
+    }
+
+    private void streamSteps(StepReader reader, ResultEncoder encoder, OutputBuffer buffer, Output output)
+            throws IOException {
+        OutputBuffer encoded = new OutputBuffer();
+        boolean started = false;
+        Step next = reader.readStep();
+        try {
+            for (boolean last = false; !last; ) {
+                Step step = next;
+                last = step.last();
+                Future<?> task = encoderPool.submit(() -> {
+                    encodeStep(encoder, step);
+                    return null;
+                });
+                try {
+                    if (encoded.getSize() > 0) {
+                        started = true;
+                        output.writeBytes(encoded.asByteBuffer(), false);
+                    }
+                    next = last ? step : reader.readStep();
+                } finally {
+                    waitForTask(task);
+                }
+                if (!last) {
+                    encoded.clear();
+                    encoded.swapContents(buffer);
+                }
+            }
+        } catch (SkyshardException failure) {
+            if (started) {
+                encoder.encodeFailure(failure.getMessage());
+                output.writeBytes(buffer.asByteBuffer(), false);
+            }
+            throw failure;
+        }
+    }
+
+    private static void encodeStep(ResultEncoder encoder, Step step) throws IOException {
+        for (Batch batch : step.batches()) {
+            encoder.encodeBatch(batch);
+        }
+        if (step.last()) {
+            encoder.encodeTrailer();
+        }
+    }
+
+    private static void waitForTask(Future<?> task) {
+        try {
+            Uninterruptibles.getUninterruptibly(task);
+        } catch (ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        encoderPool.shutdown();
+    }
+
+    private record Step(List<Batch> batches, boolean last) {}
+
+    /** Groups batches into steps, and checks the row count that the headers have announced. */
+    private static final class StepReader {
+        private final BatchSource source;
+        private final QueryResult result;
+        private long rowCount;
+
+        StepReader(BatchSource source, QueryResult result) {
+            this.source = source;
+            this.result = result;
+        }
+
+        Step readStep() {
+            List<Batch> batches = new ArrayList<>();
+            for (long valueCount = 0; valueCount < STEP_VALUE_COUNT; ) {
+                Batch batch = source.readBatch();
+                rowCount += batch == null ? 0 : batch.rowCount();
+                if (batch == null ? rowCount != result.getRowCount() : rowCount > result.getRowCount()) {
+                    throw new SkyshardException(
+                            ErrorCode.INTERNAL, "read " + rowCount + " result rows, expected " + result.getRowCount());
+                } else if (batch == null) {
+                    return new Step(batches, true);
+                } else if (batch.rowCount() > 0) {
+                    batches.add(batch);
+                    valueCount += (long) batch.rowCount() * result.getColumns().size();
+                }
+            }
+            return new Step(batches, false);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package org.skyshard.tap.format;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.coordinator.api.QueryResult;
+
+/** Writes a VOTable in the TABLEDATA serialization, where an empty cell is NULL. */
+final class TableDataEncoder implements ResultEncoder {
+    private static final byte[] ROW_START = "<TR><TD>".getBytes(US_ASCII);
+    private static final byte[] CELL_SEPARATOR = "</TD><TD>".getBytes(US_ASCII);
+    private static final byte[] ROW_END = "</TD></TR>\n".getBytes(US_ASCII);
+
+    private final OutputBuffer output;
+    private final List<DataType> types;
+    private final boolean overflow;
+
+    TableDataEncoder(QueryResult result, OutputBuffer output) {
+        this.output = output;
+        types = OutputTypes.resolveDecimals(result);
+        overflow = result.isOverflow();
+        output.appendText(VoTableDocument.formatHeader(result, types) + "<TABLEDATA>\n");
+    }
+
+    @Override
+    public void encodeBatch(Batch batch) {
+        ValueText[] values = new ValueText[types.size()];
+        Arrays.setAll(
+                values,
+                index -> ValueText.create(batch.getColumn(index), types.get(index), output, this::appendString));
+        for (int row = 0; row < batch.rowCount(); row++) {
+            for (int index = 0; index < values.length; index++) {
+                output.write(index == 0 ? ROW_START : CELL_SEPARATOR);
+                values[index].appendValue(row);
+            }
+            output.write(ROW_END);
+        }
+    }
+
+    @Override
+    public void encodeTrailer() {
+        output.appendText("</TABLEDATA>\n" + VoTableDocument.formatTrailer(overflow));
+    }
+
+    @Override
+    public void encodeFailure(String message) {
+        output.appendText("</TABLEDATA>\n" + VoTableDocument.formatFailureTrailer(message));
+    }
+
+    private void appendString(byte[] data, int start, int end) {
+        for (int index = start; index < end; index++) {
+            byte value = data[index];
+            if (value < ' ' || value == '<' || value == '>' || value == '&') {
+                output.appendText(XmlText.escapeText(new String(data, start, end - start, UTF_8)));
+                return;
+            }
+        }
+        output.write(data, start, end - start);
+    }
+}

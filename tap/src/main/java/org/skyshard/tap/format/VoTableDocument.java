@@ -1,0 +1,66 @@
+package org.skyshard.tap.format;
+
+import static com.google.common.base.Strings.nullToEmpty;
+
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.tapschema.VoTableType;
+
+/** The parts of a VOTable around its rows, and the error document. */
+public final class VoTableDocument {
+    private static final String DOCUMENT_END = "</RESOURCE>\n</VOTABLE>\n";
+
+    private VoTableDocument() {}
+
+    public static String formatError(String message) {
+        return openResource().addElement("INFO", message, "name", "QUERY_STATUS", "value", "ERROR") + DOCUMENT_END;
+    }
+
+    /** Returns the document up to and including the start tag of DATA. */
+    static String formatHeader(QueryResult result, List<DataType> outputTypes) {
+        XmlText xml = openResource().addElement("INFO", "", "name", "QUERY_STATUS", "value", "OK");
+        if (!result.getRelease().isEmpty()) {
+            xml.addElement("INFO", "", "name", "RELEASE", "value", result.getRelease());
+        }
+        xml.openElement("TABLE", "name", "result", "nrows", Long.toString(result.getRowCount()));
+        for (int index = 0; index < outputTypes.size(); index++) {
+            ColumnSchema column = result.getColumns().get(index);
+            VoTableType type = VoTableType.fromDataType(outputTypes.get(index));
+            xml.openElement(
+                            "FIELD",
+                            "name",
+                            column.name(),
+                            "datatype",
+                            type.datatype(),
+                            "arraysize",
+                            nullToEmpty(type.arraysize()),
+                            "xtype",
+                            nullToEmpty(type.xtype()),
+                            "unit",
+                            column.unit(),
+                            "ucd",
+                            column.ucd())
+                    .addOptionalElement("DESCRIPTION", column.description())
+                    .closeElement("FIELD");
+        }
+        return xml.openElement("DATA").toString();
+    }
+
+    static String formatTrailer(boolean overflow) {
+        return "</DATA>\n</TABLE>\n" + (overflow ? "<INFO name=\"QUERY_STATUS\" value=\"OVERFLOW\"/>\n" : "")
+                + DOCUMENT_END;
+    }
+
+    static String formatFailureTrailer(String message) {
+        return "</DATA>\n</TABLE>\n<INFO name=\"QUERY_STATUS\" value=\"ERROR\">" + XmlText.escapeText(message)
+                + "</INFO>\n" + DOCUMENT_END;
+    }
+
+    private static XmlText openResource() {
+        return new XmlText()
+                .openElement("VOTABLE", "version", "1.4", "xmlns", "http://www.ivoa.net/xml/VOTable/v1.3")
+                .openElement("RESOURCE", "type", "results");
+    }
+}

@@ -1,0 +1,71 @@
+package org.skyshard.tap.monitoring;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.eclipse.jetty.http.HttpStatus;
+import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.Router;
+import org.skyshard.tap.http.Routes;
+
+/** Health checks, Prometheus metrics, and the operator's view of counters and jobs. */
+public record MonitoringRoutes(TapBackend backend, PrometheusMeterRegistry registry) implements Routes {
+    private static final String PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    @Override
+    public void addRoutes(Router router) {
+        router.addRoute("GET", "/health", Access.PUBLIC, call -> call.sendText("up\n"));
+        router.addRoute("GET", "/health/ready", Access.PUBLIC, this::sendReadiness);
+        router.addRoute("GET", "/metrics", Access.OPERATOR, call -> call.sendText(PROMETHEUS_TYPE, registry.scrape()));
+        router.addRoute(
+                "GET",
+                "/metrics/cluster",
+                Access.OPERATOR,
+                call -> call.sendText(PROMETHEUS_TYPE, formatClusterMetrics()));
+        router.addRoute(
+                "GET",
+                "/admin/counters",
+                Access.OPERATOR,
+                call -> call.sendJson(backend.getQueryService().getNodeCounters()));
+        router.addRoute("POST", "/admin/jobs/{id}/abort", Access.OPERATOR, call -> {
+            backend.getJobService().abortJob(call.getPathParameter("id"));
+            call.sendText("aborted\n");
+        });
+    }
+
+    private void sendReadiness(HttpCall call) throws IOException {
+        List<String> problems = backend.findReadinessProblems();
+        call.setStatus(problems.isEmpty() ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503);
+        call.sendText((problems.isEmpty() ? "ready" : String.join("\n", problems)) + "\n");
+    }
+
+    /** Node counters do not say whether they are cumulative, so they are untyped. IDs and names need no escaping. */
+    private String formatClusterMetrics() {
+        Map<String, StringBuilder> families = new TreeMap<>();
+        backend.getQueryService().getNodeCounters().forEach((node, counters) -> {
+            addSample(families, "node_up", "node", node, 1);
+            counters.forEach((name, value) -> addSample(families, "node_" + name, "node", node, value));
+        });
+        backend.getReleases().releases().forEach(release -> {
+            List<TapBackend.DegradedChunk> degraded =
+                    backend.getReplicaHealth(release.name()).degradedChunks();
+            long unavailableCount = degraded.stream()
+                    .filter(chunk -> chunk.liveReplicaCount() == 0)
+                    .count();
+            addSample(families, "chunks", "release", release.name(), release.chunkCount());
+            addSample(families, "degraded_chunks", "release", release.name(), degraded.size());
+            addSample(families, "unavailable_chunks", "release", release.name(), unavailableCount);
+        });
+        return String.join("", families.values());
+    }
+
+    private static void addSample(
+            Map<String, StringBuilder> families, String name, String label, String labelValue, long value) {
+        families.computeIfAbsent(name, _ -> new StringBuilder())
+                .append("skyshard_" + name + "{" + label + "=\"" + labelValue + "\"} " + value + "\n");
+    }
+}

@@ -1,0 +1,116 @@
+package org.skyshard.tap.monitoring;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryResult;
+
+/** One line of the query log. The request's thread fills it in, and then hands it to the log. */
+public final class QueryEvent {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_TEXT_LENGTH = 10_000;
+
+    public enum Kind {
+        SYNC,
+        JOB,
+        JOB_UPDATE,
+        DOWNLOAD;
+
+        String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private final Instant startTime = Instant.now();
+    private final long startNanos = System.nanoTime();
+    private final Kind kind;
+    private final String user;
+    private final String clientAddress;
+    private String sql = "";
+    private String runId = "";
+    private String jobId = "";
+    private String release = "";
+    private long rowCount;
+    private long byteCount;
+    private long durationNanos;
+    private String outcome = "OK";
+    private String error = "";
+
+    QueryEvent(Kind kind, String user, String clientAddress) {
+        this.kind = kind;
+        this.user = user;
+        this.clientAddress = clientAddress;
+    }
+
+    public void setParameters(Map<String, String> parameters) {
+        sql = truncateText(parameters.getOrDefault("QUERY", ""));
+        runId = parameters.getOrDefault("RUNID", "");
+    }
+
+    public void setJobId(String jobId) {
+        this.jobId = truncateText(jobId);
+    }
+
+    public void setResult(QueryResult result, long sentByteCount) {
+        release = result.getRelease();
+        rowCount = result.getRowCount();
+        byteCount = sentByteCount;
+    }
+
+    void finishEvent(@Nullable SkyshardException failure) {
+        durationNanos = System.nanoTime() - startNanos;
+        if (failure != null) {
+            outcome = failure.getCode().name();
+            error = truncateText(failure.getMessage());
+        }
+    }
+
+    Kind getKind() {
+        return kind;
+    }
+
+    String getOutcome() {
+        return outcome;
+    }
+
+    long getDurationNanos() {
+        return durationNanos;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    void writeJson(JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("version", FORMAT_VERSION);
+        json.writeStringField("time", startTime.toString());
+        json.writeStringField("kind", kind.getLabel());
+        json.writeStringField("user", user);
+        json.writeStringField("client", clientAddress);
+        json.writeStringField("outcome", outcome);
+        json.writeNumberField("duration_micros", durationNanos / 1000);
+        json.writeNumberField("row_count", rowCount);
+        json.writeNumberField("byte_count", byteCount);
+        writeOptionalField(json, "release", release);
+        writeOptionalField(json, "job_id", jobId);
+        writeOptionalField(json, "run_id", runId);
+        writeOptionalField(json, "query", sql);
+        writeOptionalField(json, "error", error);
+        json.writeEndObject();
+    }
+
+    private static void writeOptionalField(JsonGenerator json, String name, String value) throws IOException {
+        if (!value.isEmpty()) {
+            json.writeStringField(name, value);
+        }
+    }
+
+    private static String truncateText(String text) {
+        return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+    }
+}

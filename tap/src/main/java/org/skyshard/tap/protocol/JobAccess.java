@@ -1,0 +1,43 @@
+package org.skyshard.tap.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobProgress;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.tap.http.HttpCall;
+
+/** Reads jobs on behalf of a caller, who sees only their own. */
+public record JobAccess(JobService jobService) {
+    /** Returns the job named by the path parameter {@code id}. */
+    public JobStatus getOwnJob(HttpCall call) {
+        JobStatus job = jobService.getJob(call.getPathParameter("id"));
+        if (!job.user().equals(call.getUser().name())) {
+            throw new SkyshardException(ErrorCode.FORBIDDEN, "job " + job.id() + " belongs to another user");
+        }
+        return job;
+    }
+
+    /** Applies the request's UWS filters. Anonymous callers of a shared server have one name, so they can list nothing. */
+    public List<JobStatus> listOwnJobs(HttpCall call) {
+        JobListFilter filter = JobListFilter.parseFilter(call.getParameters());
+        return call.getUser().isAnonymous() && !call.getUser().operator()
+                ? List.of()
+                : filter.listJobs(jobService, call.getUser().name());
+    }
+
+    /** Returns the progress of a QUEUED or EXECUTING job, or null. A job's status does not depend on its owner's node. */
+    public @Nullable JobProgress findProgress(JobStatus job) {
+        if (job.phase() != JobPhase.QUEUED && job.phase() != JobPhase.EXECUTING) {
+            return null;
+        }
+        try {
+            return jobService.getProgress(job.id());
+        } catch (SkyshardException _) {
+            return null;
+        }
+    }
+}

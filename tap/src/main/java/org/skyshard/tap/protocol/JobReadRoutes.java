@@ -1,0 +1,127 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.format.VoTableDocument;
+import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.RouteHandler;
+import org.skyshard.tap.http.Router;
+import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.monitoring.QueryEvent;
+
+/** The GET requests under {@code /tap/async}. */
+public final class JobReadRoutes implements Routes {
+    private static final long MAX_WAIT_SECONDS = 60;
+
+    private final JobService jobService;
+    private final JobAccess jobs;
+    private final ProtocolContext context;
+
+    public JobReadRoutes(JobService jobService, ProtocolContext context) {
+        this.jobService = jobService;
+        this.context = context;
+        jobs = new JobAccess(jobService);
+    }
+
+    @Override
+    public void addRoutes(Router router) {
+        addRoute(
+                router,
+                "",
+                call -> call.sendXml(UwsDocuments.formatJobList(jobs.listOwnJobs(call), call.getBaseUrl())));
+        addRoute(router, "/{id}", this::sendJob);
+        addTextRoute(router, "phase", job -> job.phase().name());
+        addTextRoute(router, "quote", job -> UwsDocuments.formatQuote(jobs.findProgress(job)));
+        addTextRoute(
+                router,
+                "executionduration",
+                job -> Long.toString(job.executionDuration().toSeconds()));
+        addTextRoute(router, "destruction", job -> UwsTimes.formatTime(job.destructionTime()));
+        addTextRoute(router, "owner", JobStatus::user);
+        addRoute(router, "/{id}/error", this::sendError);
+        addRoute(router, "/{id}/parameters", call -> call.sendXml(UwsDocuments.formatParameters(jobs.getOwnJob(call))));
+        addRoute(router, "/{id}/parameters/{name}", this::sendParameter);
+        addRoute(
+                router,
+                "/{id}/results",
+                call -> call.sendXml(UwsDocuments.formatResults(jobs.getOwnJob(call), call.getBaseUrl())));
+        addRoute(
+                router,
+                "/{id}/results/result",
+                call -> context.recorder()
+                        .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
+    }
+
+    private static void addRoute(Router router, String suffix, RouteHandler handler) {
+        router.addRoute("GET", "/tap/async" + suffix, Access.USER, handler);
+    }
+
+    private void addTextRoute(Router router, String name, Function<JobStatus, String> getter) {
+        addRoute(router, "/{id}/" + name, call -> call.sendText(getter.apply(jobs.getOwnJob(call))));
+    }
+
+    private void sendJob(HttpCall call) throws IOException {
+        JobStatus job = jobs.getOwnJob(call);
+        String wait = call.getParameters().getValue("WAIT");
+        String expectedPhase = call.getParameters().getValue("PHASE");
+        long seconds = wait == null ? 0 : QueryParameters.parseInteger("WAIT", wait.replaceFirst("\\.\\d*$", ""), -1);
+        if (seconds != 0
+                && !job.phase().isFinal()
+                && (expectedPhase == null
+                        || expectedPhase.equalsIgnoreCase(job.phase().name()))) {
+            Duration timeout = Duration.ofSeconds(seconds < 0 ? MAX_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS));
+            job = jobService.waitForPhaseChange(job.id(), job.phase(), timeout);
+        }
+        call.sendXml(UwsDocuments.formatJob(job, jobs.findProgress(job), call.getBaseUrl()));
+    }
+
+    private void sendError(HttpCall call) throws IOException {
+        JobStatus job = jobs.getOwnJob(call);
+        if (job.error() == null) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND, "job " + job.id() + " is " + job.phase() + " and has no error");
+        }
+        call.sendText(
+                ResultFormat.VOTABLE.getMediaType(),
+                VoTableDocument.formatError(job.error().getMessage()));
+    }
+
+    private void sendParameter(HttpCall call) throws IOException {
+        String name = call.getPathParameter("name");
+        String value = jobs.getOwnJob(call).parameters().get(name.toUpperCase(Locale.ROOT));
+        if (value == null) {
+            throw new SkyshardException(ErrorCode.NOT_FOUND, "the job has no parameter " + name);
+        }
+        call.sendText(value);
+    }
+
+    /** As an extension, the request's own RESPONSEFORMAT overrides the job's. */
+    private void sendResult(HttpCall call, QueryEvent event) throws IOException {
+        event.setJobId(call.getPathParameter("id"));
+        JobStatus job = jobs.getOwnJob(call);
+        if (job.phase() != JobPhase.COMPLETED) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND,
+                    "job " + job.id() + " is " + job.phase() + " and has no result"
+                            + (job.error() == null ? "" : ": " + job.error().getMessage()));
+        }
+        QueryParameters query = QueryParameters.parseParameters(job.parameters());
+        Map<String, String> overrides = QueryParameters.selectParameters(call.getParameters());
+        String formatName = overrides.get("RESPONSEFORMAT");
+        ResultFormat format = formatName == null ? query.format() : ResultFormat.parseName(formatName);
+        try (QueryResult result = ZeroLimitResult.applyLimit(jobService.openResult(job.id()), query.rowLimit())) {
+            event.setResult(result, context.resultSender().sendJobResult(call, job.id(), result, format));
+        }
+    }
+}

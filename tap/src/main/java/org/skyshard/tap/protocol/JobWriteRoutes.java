@@ -1,0 +1,200 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.RequestParameters;
+import org.skyshard.tap.http.Router;
+import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.monitoring.QueryEvent;
+
+/** The requests under {@code /tap/async} that create and change jobs. Each answers 303 once the change is durable. */
+public final class JobWriteRoutes implements Routes {
+    private interface JobChange {
+        void changeJob(HttpCall call, JobStatus job) throws IOException;
+    }
+
+    private final JobService jobService;
+    private final JobAccess jobs;
+    private final ProtocolContext context;
+
+    public JobWriteRoutes(JobService jobService, ProtocolContext context) {
+        this.jobService = jobService;
+        this.context = context;
+        jobs = new JobAccess(jobService);
+    }
+
+    @Override
+    public void addRoutes(Router router) {
+        router.addRoute(
+                "POST",
+                "/tap/async",
+                Access.USER,
+                call -> context.recorder().recordEvent(QueryEvent.Kind.JOB, call, event -> createJob(call, event)));
+        router.addRoute("DELETE", "/tap/async/{id}", Access.USER, this::deleteJob);
+        router.addRoute("POST", "/tap/async/{id}", Access.USER, call -> {
+            String action = call.getParameters().getValue("ACTION");
+            if (action == null) {
+                applyChange(call, this::updateJob);
+            } else if (action.equalsIgnoreCase("DELETE")) {
+                deleteJob(call);
+            } else {
+                throw new SkyshardException(ErrorCode.INVALID_INPUT, "ACTION must be DELETE, but is '" + action + "'");
+            }
+        });
+        addChangeRoute(router, "parameters", this::updateJob);
+        addChangeRoute(router, "phase", (call, job) -> changePhase(job, getRequiredValue(call, "PHASE")));
+        addChangeRoute(
+                router, "destruction", (call, job) -> setDestruction(job, getRequiredValue(call, "DESTRUCTION")));
+        addChangeRoute(
+                router,
+                "executionduration",
+                (call, job) -> setDuration(job, getRequiredValue(call, "EXECUTIONDURATION")));
+    }
+
+    private void addChangeRoute(Router router, String name, JobChange change) {
+        router.addRoute("POST", "/tap/async/{id}/" + name, Access.USER, call -> applyChange(call, change));
+    }
+
+    private void applyChange(HttpCall call, JobChange change) throws IOException {
+        JobStatus job = jobs.getOwnJob(call);
+        try {
+            change.changeJob(call, job);
+        } catch (SkyshardException e) {
+            // UWS answers a change that the phase forbids with 403.
+            throw e.getCode() == ErrorCode.CONFLICT ? new SkyshardException(ErrorCode.FORBIDDEN, e.getMessage(), e) : e;
+        }
+        call.sendRedirect(UwsDocuments.getJobPath(job));
+    }
+
+    private void createJob(HttpCall call, QueryEvent event) throws IOException {
+        RequestParameters request = call.getParameters();
+        Map<String, String> parameters = QueryParameters.selectParameters(request);
+        event.setParameters(parameters);
+        boolean run = "RUN".equalsIgnoreCase(request.getValue("PHASE"));
+        String destruction = request.getValue("DESTRUCTION");
+        String duration = request.getValue("EXECUTIONDURATION");
+        // A refused request must not leave a job behind, so these are checked first.
+        if (destruction != null) {
+            var _ = UwsTimes.parseTime("DESTRUCTION", destruction);
+        }
+        if (duration != null) {
+            var _ = parseDuration(duration);
+        }
+        List<AttachedTable> uploads = context.uploadReader().readUploads(request);
+        String parameterError = findParameterError(parameters);
+        boolean startAtOnce = run && parameterError == null && duration == null;
+        String user = call.getUser().name();
+        JobStatus job = context.quotas()
+                .createJobWithinQuota(user, () -> jobService.createJob(user, parameters, uploads, startAtOnce));
+        event.setJobId(job.id());
+        applyLimits(request, job);
+        if (run && !startAtOnce) {
+            startJob(job);
+        }
+        call.sendRedirect(UwsDocuments.getJobPath(job));
+    }
+
+    private void updateJob(HttpCall call, JobStatus job) throws IOException {
+        RequestParameters request = call.getParameters();
+        Map<String, String> parameters = QueryParameters.selectParameters(request);
+        if (!parameters.isEmpty()) {
+            context.recorder().recordEvent(QueryEvent.Kind.JOB_UPDATE, call, event -> {
+                event.setJobId(job.id());
+                event.setParameters(parameters);
+                jobService.updateJob(
+                        job.id(), parameters, context.uploadReader().readUploads(request));
+            });
+        }
+        applyLimits(request, job);
+        String phase = request.getValue("PHASE");
+        if (phase != null) {
+            changePhase(jobService.getJob(job.id()), phase);
+        }
+    }
+
+    private void applyLimits(RequestParameters request, JobStatus job) {
+        String destruction = request.getValue("DESTRUCTION");
+        if (destruction != null) {
+            setDestruction(job, destruction);
+        }
+        String duration = request.getValue("EXECUTIONDURATION");
+        if (duration != null) {
+            setDuration(job, duration);
+        }
+    }
+
+    private void changePhase(JobStatus job, String phase) {
+        switch (phase.toUpperCase(Locale.ROOT)) {
+            case "RUN" -> {
+                // Repeating RUN is harmless, so a client may retry after losing the response.
+                if (job.phase() == JobPhase.PENDING) {
+                    startJob(job);
+                } else if (job.phase().isFinal()) {
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT, "job " + job.id() + " is " + job.phase() + " and cannot run again");
+                }
+            }
+            case "ABORT" -> jobService.abortJob(job.id());
+            default ->
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT, "PHASE must be RUN or ABORT, but is '" + phase + "'");
+        }
+    }
+
+    private void startJob(JobStatus job) {
+        String parameterError = findParameterError(job.parameters());
+        if (parameterError == null) {
+            jobService.startJob(job.id());
+        } else {
+            jobService.failJob(job.id(), parameterError);
+        }
+    }
+
+    private void setDestruction(JobStatus job, String time) {
+        jobService.setDestructionTime(job.id(), UwsTimes.parseTime("DESTRUCTION", time));
+    }
+
+    private void setDuration(JobStatus job, String seconds) {
+        jobService.setExecutionDuration(job.id(), parseDuration(seconds));
+    }
+
+    private void deleteJob(HttpCall call) throws IOException {
+        jobService.deleteJob(jobs.getOwnJob(call).id());
+        call.sendRedirect("/tap/async");
+    }
+
+    /** pyvo sends whole seconds with a decimal point. UWS publishes the value as a 32-bit integer. */
+    private static Duration parseDuration(String text) {
+        long seconds = QueryParameters.parseInteger("EXECUTIONDURATION", text.replaceFirst("\\.0*$", ""), 0);
+        return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE));
+    }
+
+    private static @Nullable String findParameterError(Map<String, String> parameters) {
+        try {
+            var _ = QueryParameters.parseParameters(parameters);
+            return null;
+        } catch (SkyshardException e) {
+            return e.getMessage();
+        }
+    }
+
+    private static String getRequiredValue(HttpCall call, String name) {
+        String value = call.getParameters().getValue(name);
+        if (value == null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "parameter " + name + " is missing");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,77 @@
+package org.skyshard.tap.protocol;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Striped;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.tap.security.Quota;
+
+/**
+ * Refuses requests beyond a user's quota. Job quotas are checked against the cluster's job list; simultaneous requests
+ * to different coordinators can exceed them by one job for each coordinator.
+ */
+public final class QuotaEnforcer {
+    private final Function<String, Quota> quotas;
+    private final JobService jobService;
+    private final Multiset<String> syncQueryUsers = ConcurrentHashMultiset.create();
+    private final Striped<Lock> userLocks = Striped.lazyWeakLock(1024);
+
+    public QuotaEnforcer(Function<String, Quota> quotas, JobService jobService) {
+        this.quotas = quotas;
+        this.jobService = jobService;
+    }
+
+    /** Counts a synchronous query until {@link #endSyncQuery}, which must follow unless this throws. */
+    void beginSyncQuery(String user) {
+        Integer limit = quotas.apply(user).maxSyncQueries();
+        if (limit != null && syncQueryUsers.add(user, 1) >= limit) {
+            syncQueryUsers.remove(user);
+            throw createError(user, "max_sync_queries", limit, "wait for a query to finish");
+        }
+    }
+
+    void endSyncQuery(String user) {
+        syncQueryUsers.remove(user);
+    }
+
+    JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
+        Quota quota = quotas.apply(user);
+        if (quota.maxActiveJobs() == null && quota.maxStoredJobs() == null && quota.maxStoredRows() == null) {
+            return creator.get();
+        }
+        Lock lock = userLocks.get(user);
+        lock.lock();
+        try {
+            List<JobStatus> jobs = jobService.listJobs(user, JobListFilter.MAX_JOB_COUNT);
+            long activeCount =
+                    jobs.stream().filter(job -> !job.phase().isFinal()).count();
+            long rowCount = jobs.stream().mapToLong(JobStatus::rowCount).sum();
+            checkUsage(user, "max_active_jobs", activeCount, quota.maxActiveJobs(), "wait for a job, or abort one");
+            checkUsage(user, "max_stored_jobs", jobs.size(), quota.maxStoredJobs(), "delete a job");
+            checkUsage(user, "max_stored_rows", rowCount, quota.maxStoredRows(), "delete a job with a large result");
+            return creator.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static void checkUsage(String user, String name, long usage, @Nullable Number limit, String remedy) {
+        if (limit != null && usage >= limit.longValue()) {
+            throw createError(user, name, limit, remedy);
+        }
+    }
+
+    private static SkyshardException createError(String user, String name, Number limit, String remedy) {
+        return new SkyshardException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "user " + user + " has reached the quota " + name + "=" + limit + ": " + remedy);
+    }
+}

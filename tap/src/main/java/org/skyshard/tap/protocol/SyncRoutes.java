@@ -1,0 +1,59 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.util.Map;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.DisconnectMonitor;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.Router;
+import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.monitoring.QueryEvent;
+
+/** {@code /tap/sync}. The response begins only once the result is complete. */
+public final class SyncRoutes implements Routes {
+    private final QueryService queryService;
+    private final DisconnectMonitor disconnectMonitor;
+    private final ProtocolContext context;
+
+    public SyncRoutes(QueryService queryService, DisconnectMonitor disconnectMonitor, ProtocolContext context) {
+        this.queryService = queryService;
+        this.disconnectMonitor = disconnectMonitor;
+        this.context = context;
+    }
+
+    @Override
+    public void addRoutes(Router router) {
+        router.addRoute("POST", "/tap/sync", Access.USER, this::handleQuery);
+        router.addRoute("GET", "/tap/sync", Access.USER, this::handleQuery);
+    }
+
+    private void handleQuery(HttpCall call) throws IOException {
+        context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
+            context.quotas().beginSyncQuery(call.getUser().name());
+            try {
+                executeQuery(call, event);
+            } finally {
+                context.quotas().endSyncQuery(call.getUser().name());
+            }
+        });
+    }
+
+    private void executeQuery(HttpCall call, QueryEvent event) throws IOException {
+        Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
+        event.setParameters(parameters);
+        QueryParameters query = QueryParameters.parseParameters(parameters);
+        QueryRequest request = new QueryRequest(
+                call.getUser().name(),
+                query.sql(),
+                query.rowLimit(),
+                context.uploadReader().readUploads(call.getParameters()));
+        try (QueryResult result = ZeroLimitResult.applyLimit(
+                disconnectMonitor.runWhileConnected(call, () -> queryService.executeQuery(request)),
+                query.rowLimit())) {
+            event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
+        }
+    }
+}

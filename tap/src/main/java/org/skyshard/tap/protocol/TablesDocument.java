@@ -1,0 +1,81 @@
+package org.skyshard.tap.protocol;
+
+import static com.google.common.base.Strings.nullToEmpty;
+
+import java.util.List;
+import org.skyshard.coordinator.tapschema.PublishedSchema;
+import org.skyshard.coordinator.tapschema.VoTableType;
+import org.skyshard.tap.format.XmlText;
+
+/** The VOSI 1.1 table set, which describes the same schemas as TAP_SCHEMA. */
+final class TablesDocument {
+    private TablesDocument() {}
+
+    static String formatTableSet(List<PublishedSchema> schemas, boolean includeColumns) {
+        XmlText xml = openDocument("vosi:tableset");
+        for (PublishedSchema schema : schemas) {
+            xml.openElement("schema").addElement("name", schema.name()).addElement("description", schema.description());
+            for (PublishedSchema.Table table : schema.tables()) {
+                addTable(xml.openElement("table"), table, includeColumns).closeElement("table");
+            }
+            xml.closeElement("schema");
+        }
+        return xml.closeElement("vosi:tableset").toString();
+    }
+
+    static String formatTable(PublishedSchema.Table table) {
+        return addTable(openDocument("vosi:table"), table, true)
+                .closeElement("vosi:table")
+                .toString();
+    }
+
+    private static XmlText addTable(XmlText xml, PublishedSchema.Table table, boolean includeColumns) {
+        xml.addElement("name", table.name()).addOptionalElement("description", table.description());
+        if (!includeColumns) {
+            return xml;
+        }
+        table.columns().forEach(column -> addColumn(xml, column));
+        for (PublishedSchema.ForeignKey key : table.keys()) {
+            xml.openElement("foreignKey")
+                    .addElement("targetTable", key.targetTable())
+                    .openElement("fkColumn")
+                    .addElement("fromColumn", key.fromColumn())
+                    .addElement("targetColumn", key.targetColumn())
+                    .closeElement("fkColumn")
+                    .closeElement("foreignKey");
+        }
+        return xml;
+    }
+
+    private static void addColumn(XmlText xml, PublishedSchema.Column column) {
+        VoTableType type = VoTableType.fromDataType(column.source().type());
+        xml.openElement("column", "std", Boolean.toString(column.standard()))
+                .addElement("name", column.name())
+                .addOptionalElement("description", column.source().description())
+                .addOptionalElement("unit", column.source().unit())
+                .addOptionalElement("ucd", column.ucd())
+                .addElement(
+                        "dataType",
+                        type.datatype(),
+                        "xsi:type",
+                        "vs:VOTableType",
+                        "arraysize",
+                        nullToEmpty(type.arraysize()),
+                        "extendedType",
+                        nullToEmpty(type.xtype()))
+                .addOptionalElement("flag", column.indexed() ? "indexed" : "")
+                .closeElement("column");
+    }
+
+    private static XmlText openDocument(String rootName) {
+        return new XmlText()
+                .openElement(
+                        rootName,
+                        "xmlns:vosi",
+                        "http://www.ivoa.net/xml/VOSITables/v1.0",
+                        "xmlns:vs",
+                        "http://www.ivoa.net/xml/VODataService/v1.1",
+                        "xmlns:xsi",
+                        "http://www.w3.org/2001/XMLSchema-instance");
+    }
+}

@@ -1,0 +1,118 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.eclipse.jetty.http.MultiPart;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.tapschema.AttachedTables;
+import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.tap.http.RequestParameters;
+
+/** Reads the inline tables that a request's UPLOAD parameters name. It never fetches a URL. */
+public final class UploadReader implements AutoCloseable {
+    private static final String INLINE_SCHEME = "param:";
+    private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
+
+    private final Path temporaryDirectory;
+    private final long maxBytes;
+    private final long maxRows;
+
+    /** Parsing would occupy a virtual thread's carrier. Two pools keep small uploads from queuing behind large ones. */
+    private final ExecutorService smallFilePool = createPool("small-upload-reader-");
+
+    private final ExecutorService largeFilePool = createPool("large-upload-reader-");
+
+    /** The limits apply to all the tables of one request together, once decoded. */
+    public UploadReader(Path temporaryDirectory, long maxBytes, long maxRows) {
+        this.temporaryDirectory = temporaryDirectory;
+        this.maxBytes = maxBytes;
+        this.maxRows = maxRows;
+    }
+
+    private static ExecutorService createPool(String name) {
+        return Executors.newFixedThreadPool(
+                2, Thread.ofPlatform().name(name, 0).daemon().factory());
+    }
+
+    List<AttachedTable> readUploads(RequestParameters parameters) throws IOException {
+        List<String> values = parameters.getValues("UPLOAD");
+        if (values.isEmpty()) {
+            return List.of();
+        }
+        List<AttachedTable> tables = new ArrayList<>();
+        Set<String> names = new HashSet<>();
+        long byteCount = 0;
+        long rowCount = 0;
+        for (String upload : String.join(";", values).split(";")) {
+            if (upload.isBlank()) {
+                continue;
+            }
+            String[] fields = upload.strip().split("\\s*,\\s*", 2);
+            if (fields.length != 2 || !fields[0].matches("[A-Za-z][A-Za-z0-9_]*")) {
+                throw createError("UPLOAD must be NAME,param:PART, with a NAME of letters, digits and underscores"
+                        + " that starts with a letter, but is '" + upload + "'");
+            } else if (!names.add(fields[0].toUpperCase(Locale.ROOT))) {
+                throw createError("two uploads are named " + fields[0]);
+            }
+            TableFiles.Table file =
+                    readPart(fields[0], findPart(parameters, fields[0], fields[1]), maxBytes - byteCount);
+            byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
+            tables.add(AttachedTables.createTable("TAP_UPLOAD." + fields[0], file.columns(), file.batches()));
+            rowCount += tables.getLast().schema().rowCount();
+            if (rowCount > maxRows) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the uploads have " + rowCount + " rows; the limit (max_upload_rows) is " + maxRows);
+            }
+        }
+        return tables;
+    }
+
+    private static MultiPart.Part findPart(RequestParameters parameters, String name, String location) {
+        if (!location.startsWith(INLINE_SCHEME)) {
+            throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
+        }
+        String partName = location.substring(INLINE_SCHEME.length());
+        MultiPart.Part part = parameters.getPart(partName);
+        if (part == null) {
+            throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
+        }
+        return part;
+    }
+
+    private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {
+        ExecutorService pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
+        Path file = Files.createTempFile(temporaryDirectory, "upload", null);
+        try {
+            part.writeTo(file);
+            return pool.submit(() -> TableFiles.readTable(file, "upload " + name, remainingBytes))
+                    .get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private static SkyshardException createError(String message) {
+        return new SkyshardException(ErrorCode.INVALID_INPUT, message);
+    }
+
+    @Override
+    public void close() {
+        smallFilePool.shutdown();
+        largeFilePool.shutdown();
+    }
+}

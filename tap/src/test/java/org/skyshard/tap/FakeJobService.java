@@ -1,0 +1,175 @@
+package org.skyshard.tap;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobProgress;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
+
+/** Keeps jobs in memory. A started job ends at once, except that the query {@code hold} stays QUEUED. */
+final class FakeJobService implements JobService {
+    private static final class Job {
+        final Map<String, String> parameters = new LinkedHashMap<>();
+        final List<AttachedTable> uploads = new ArrayList<>();
+        String user;
+        JobPhase phase = JobPhase.PENDING;
+        Instant creationTime;
+        Instant destructionTime;
+        Duration duration = Duration.ZERO;
+        QueryResult result;
+        SkyshardException error;
+    }
+
+    static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+    private final QueryService queryService;
+    private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
+    private int createdCount;
+
+    FakeJobService(QueryService queryService) {
+        this.queryService = queryService;
+    }
+
+    @Override
+    public synchronized JobStatus createJob(
+            String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+        Job job = new Job();
+        job.user = user;
+        job.creationTime = START_TIME.plusSeconds(++createdCount);
+        job.destructionTime = job.creationTime.plus(7, ChronoUnit.DAYS);
+        String id = "job" + createdCount;
+        jobs.put(id, job);
+        updateJob(id, parameters, uploads);
+        if (start) {
+            startJob(id);
+        }
+        return getJob(id);
+    }
+
+    @Override
+    public synchronized JobStatus getJob(String id) {
+        Job job = findJob(id);
+        return new JobStatus(
+                id,
+                job.user,
+                job.phase,
+                Map.copyOf(job.parameters),
+                job.creationTime,
+                null,
+                null,
+                job.destructionTime,
+                job.duration,
+                job.result == null ? "" : job.result.getRelease(),
+                job.result == null ? 0 : job.result.getRowCount(),
+                job.error);
+    }
+
+    @Override
+    public JobProgress getProgress(String id) {
+        return new JobProgress(3, 2, 12, START_TIME.plusSeconds(3600), List.of(4, 5), Map.of("rerun_chunks", 1L));
+    }
+
+    @Override
+    public synchronized JobStatus waitForPhaseChange(String id, JobPhase phase, Duration timeout) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        try {
+            while (findJob(id).phase == phase && System.nanoTime() < deadline) {
+                wait(10);
+            }
+        } catch (InterruptedException e) {
+            throw SkyshardException.classify(e);
+        }
+        return getJob(id);
+    }
+
+    @Override
+    public synchronized List<JobStatus> listJobs(String user, int limit) {
+        return jobs.reversed().keySet().stream()
+                .map(this::getJob)
+                .filter(job -> job.user().equals(user))
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public synchronized void updateJob(String id, Map<String, String> parameters, List<AttachedTable> uploads) {
+        Job job = findPendingJob(id);
+        job.parameters.putAll(parameters);
+        job.uploads.addAll(uploads);
+    }
+
+    @Override
+    public synchronized void setDestructionTime(String id, Instant time) {
+        findJob(id).destructionTime = time;
+    }
+
+    @Override
+    public synchronized void setExecutionDuration(String id, Duration duration) {
+        findPendingJob(id).duration = duration;
+    }
+
+    @Override
+    public synchronized void startJob(String id) {
+        Job job = findPendingJob(id);
+        job.phase = JobPhase.QUEUED;
+        String sql = job.parameters.get("QUERY");
+        try {
+            if (!sql.equals("hold")) {
+                job.result =
+                        queryService.executeQuery(new QueryRequest(job.user, sql, OptionalLong.empty(), job.uploads));
+                job.phase = JobPhase.COMPLETED;
+            }
+        } catch (SkyshardException e) {
+            job.error = e;
+            job.phase = JobPhase.ERROR;
+        }
+    }
+
+    @Override
+    public synchronized void failJob(String id, String message) {
+        findJob(id).error = new SkyshardException(ErrorCode.INVALID_INPUT, message);
+        findJob(id).phase = JobPhase.ERROR;
+    }
+
+    @Override
+    public synchronized void abortJob(String id) {
+        findJob(id).phase = JobPhase.ABORTED;
+    }
+
+    @Override
+    public synchronized void deleteJob(String id) {
+        jobs.remove(id);
+    }
+
+    @Override
+    public synchronized QueryResult openResult(String id) {
+        return findJob(id).result;
+    }
+
+    private Job findJob(String id) {
+        if (!jobs.containsKey(id)) {
+            throw new SkyshardException(ErrorCode.NOT_FOUND, "unknown job " + id);
+        }
+        return jobs.get(id);
+    }
+
+    private Job findPendingJob(String id) {
+        if (findJob(id).phase != JobPhase.PENDING) {
+            throw new SkyshardException(ErrorCode.CONFLICT, "job " + id + " is not PENDING");
+        }
+        return findJob(id);
+    }
+}

@@ -1,0 +1,148 @@
+package org.skyshard.tap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
+
+class SyncQueryTest extends ServerFixture {
+    @BeforeEach
+    void startServer() throws Exception {
+        startServer("max_upload_bytes: 100000\nmax_upload_rows: 3\n");
+    }
+
+    @Test
+    void ignoresParameterCaseAndUnknownParameters() throws Exception {
+        HttpResponse<String> response = sendPost(
+                "/tap/sync?lang=ADQL-2.0",
+                "Query=one&REQUEST=doQuery&PHASE=RUN&tapclient=x&responseFormat=CSV&MaxRec=7");
+        assertThat(response.body()).isEqualTo("x\n9007199254740993\n");
+        assertThat(response.headers().firstValue("Skyshard-Release")).hasValue("dr1");
+        assertThat(response.headers().firstValue("Content-Length")).isPresent();
+        assertThat(backend.lastRequest.rowLimit()).hasValue(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "QUERY=one&LANG=SQL|400|unsupported LANG 'SQL'",
+                "LANG=ADQL|400|QUERY is missing",
+                "QUERY=one&QUERY=two|400|QUERY has several different values",
+                "QUERY=one&MAXREC=-1|400|MAXREC must be an integer",
+                "QUERY=one&FORMAT=pdf|400|unsupported RESPONSEFORMAT 'pdf'",
+                "QUERY=%zz|400|cannot read the request's parameters",
+                "QUERY=%3C/INFO%3E%3Cscript%3E%01&FORMAT=csv|400|cannot parse </INFO><script>",
+                "QUERY=unavailable|503|chunks 3, 8",
+                "QUERY=one&UPLOAD=t,http://example.invalid/t.vot|400|does not fetch URLs",
+                "QUERY=one&UPLOAD=t,param:missing|400|part named 'missing'"
+            })
+    void reportsErrorsAsVoTables(String form, int expectedStatus, String expectedMessage) throws Exception {
+        HttpResponse<String> response = sendPost("/tap/sync", form);
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+        assertThat(evaluateXPath(response.body(), "//INFO[@name='QUERY_STATUS'][@value='ERROR']"))
+                .contains(expectedMessage);
+    }
+
+    @Test
+    void marksOverflowOnlyIfRowsWereRemovedOrTheLimitIsZero() throws Exception {
+        FakeResult sample = SampleResults.createRandom(2, 1);
+        backend.results.put("cut", new FakeResult(sample.columns(), sample.batches(), true, false));
+        assertThat(sendGet("/tap/sync?QUERY=one&MAXREC=1").body()).doesNotContain("OVERFLOW");
+        assertThat(evaluateXPath(
+                        sendGet("/tap/sync?QUERY=cut&MAXREC=2").body(), "//TABLE/following-sibling::INFO/@value"))
+                .isEqualTo("OVERFLOW");
+        assertThat(sendGet("/tap/sync?QUERY=one&MAXREC=0").body()).contains("OVERFLOW", "<FIELD", "nrows=\"0\"");
+    }
+
+    @Test
+    void echoesTheRequestedMediaType() throws Exception {
+        assertThat(sendGet("/tap/sync?QUERY=one&FORMAT=text/xml").headers().firstValue("Content-Type"))
+                .hasValue("text/xml");
+        assertThat(sendGet("/tap/sync?QUERY=one&FORMAT=application/x-votable+xml;serialization=tabledata")
+                        .body())
+                .contains("<TD>9007199254740993</TD>");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "votable", "votable/td"})
+    void breaksTheConnectionWhenReadingFails(String format) {
+        addFailingResult(100_000);
+        try (TapResult result = client.executeQuery(new TapQuery("failing", format))) {
+            assertThatThrownBy(() -> result.body().readAllBytes()).isInstanceOf(IOException.class);
+        } catch (SkyshardException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void reportsAnEarlyReadFailureWithAnErrorStatus() {
+        addFailingResult(10);
+        assertThatThrownBy(() -> client.fetchRows("failing")).hasMessage("result part 7 is unreachable");
+    }
+
+    @Test
+    void makesTruncationDetectableWithoutKeepAlive() throws Exception {
+        addFailingResult(100_000);
+        assertThat(readResponse("GET /tap/sync?QUERY=failing HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
+                .contains("Transfer-Encoding: chunked", "value=\"ERROR\">result part 7")
+                .doesNotEndWith("0\r\n\r\n");
+        assertThat(readResponse("GET /tap/sync?QUERY=failing HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void cancelsTheQueryOfADisconnectedClient() throws Exception {
+        try (Socket _ = openSocket("GET /tap/sync?QUERY=block HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+            await().until(() -> backend.blockedCount.get() == 1);
+        }
+        await().until(() -> backend.blockedCount.get() == 0);
+    }
+
+    @Test
+    void readsUploadsAndEnforcesTheirLimits() throws Exception {
+        Path file = Files.writeString(directory.resolve("targets.csv"), "id,name\n1,\"a,b\"\n9007199254740993,c\n");
+        TapQuery query = new TapQuery("upload", "csv").withUpload("targets", file);
+        assertThat(client.executeQuery(query).readCsvRows())
+                .containsExactly(List.of("1", "a,b"), List.of("9007199254740993", "c"));
+        assertThat(backend.lastRequest.uploads().getFirst().schema().name()).isEqualTo("TAP_UPLOAD.targets");
+        assertThatThrownBy(() -> client.executeQuery(query.withUpload("more", file)))
+                .hasMessageContaining("max_upload_rows");
+        Files.writeString(file, "id\n" + "1\n".repeat(2_000_000));
+        assertThatThrownBy(() -> client.executeQuery(query)).hasMessageContaining("max_upload_bytes");
+        assertThat(directory.resolve("uploads")).isEmptyDirectory();
+    }
+
+    private void addFailingResult(int rowCount) {
+        FakeResult sample = SampleResults.createRandom(rowCount, 1);
+        backend.results.put("failing", new FakeResult(sample.columns(), sample.batches(), false, true));
+    }
+
+    private String readResponse(String request) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (Socket socket = openSocket(request)) {
+            socket.getInputStream().transferTo(bytes);
+        } catch (SocketException _) {
+            // A reset is one way to break the connection.
+        }
+        String text = bytes.toString(ISO_8859_1);
+        return text.length() < 2000 ? text : text.substring(0, 1000) + text.substring(text.length() - 1000);
+    }
+}
