@@ -52,7 +52,7 @@ public final class BackgroundTask implements Subscription {
                 lastFailure = null;
             } catch (InterruptedException _) {
                 return;
-            } catch (RuntimeException failure) {
+            } catch (RuntimeException | OutOfMemoryError failure) {
                 SkyshardException classified = SkyshardException.classify(failure);
                 if (!closed && !classified.getMessage().equals(lastFailure)) {
                     LOG.warn(

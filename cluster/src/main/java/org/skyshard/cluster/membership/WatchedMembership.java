@@ -30,10 +30,15 @@ public final class WatchedMembership implements Membership, AutoCloseable {
     /** Returns once the view is loaded. */
     public WatchedMembership(ZooKeeperStore store) {
         this.store = store;
-        store.addConnectionListener(notifier::requestRun);
         watch = store.watchSubtree(NodeRegistration.NODES_PATH, this::reloadPath);
+        try {
+            reloadPath(NodeRegistration.NODES_PATH);
+        } catch (RuntimeException failure) {
+            watch.close();
+            throw failure;
+        }
+        store.addConnectionListener(notifier::requestRun);
         notifier.start();
-        reloadPath(NodeRegistration.NODES_PATH);
     }
 
     @Override

@@ -20,14 +20,21 @@ public final class Placement {
     private static final int FORMAT_VERSION = 1;
 
     private final List<String> workerIds;
+    private final List<String> failureDomains;
     private final int replicationFactor;
     private final int replicaCount;
 
     /** Indexes into {@link #workerIds}; {@link #replicaCount} consecutive entries per unit. */
     private final int[] workerIndexes;
 
-    Placement(List<String> workerIds, int replicationFactor, int replicaCount, int[] workerIndexes) {
+    Placement(
+            List<String> workerIds,
+            List<String> failureDomains,
+            int replicationFactor,
+            int replicaCount,
+            int[] workerIndexes) {
         this.workerIds = List.copyOf(workerIds);
+        this.failureDomains = List.copyOf(failureDomains);
         this.replicationFactor = replicationFactor;
         this.replicaCount = replicaCount;
         this.workerIndexes = workerIndexes;
@@ -45,7 +52,7 @@ public final class Placement {
                 .flatMap(List::stream)
                 .mapToInt(id -> Collections.binarySearch(workerIds, id))
                 .toArray();
-        return new Placement(workerIds, replicationFactor, replicaCount, workerIndexes);
+        return new Placement(workerIds, workerIds, replicationFactor, replicaCount, workerIndexes);
     }
 
     public static Placement parseBytes(byte[] bytes) {
@@ -62,6 +69,7 @@ public final class Placement {
         }
         return new Placement(
                 message.getWorkerIdsList(),
+                message.getFailureDomainsList(),
                 message.getReplicationFactor(),
                 message.getReplicaCount(),
                 Ints.toArray(message.getWorkerIndexesList()));
@@ -71,6 +79,7 @@ public final class Placement {
         return PlacementMessage.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .addAllWorkerIds(workerIds)
+                .addAllFailureDomains(failureDomains)
                 .setReplicationFactor(replicationFactor)
                 .setReplicaCount(replicaCount)
                 .addAllWorkerIndexes(Ints.asList(workerIndexes))
@@ -95,6 +104,11 @@ public final class Placement {
     /** Returns the sorted IDs of the workers that the placement was computed for. */
     public List<String> getWorkerIds() {
         return workerIds;
+    }
+
+    /** Returns the failure domain of each of {@link #getWorkerIds}, which is needed while a worker is down. */
+    List<String> getFailureDomains() {
+        return failureDomains;
     }
 
     /** Returns the index in {@link #getWorkerIds} of the unit's replica with this rank, without allocating. */

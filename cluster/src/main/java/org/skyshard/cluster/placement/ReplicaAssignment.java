@@ -68,7 +68,11 @@ final class ReplicaAssignment {
         }
         ReplicaOrder.orderReplicas(unitBytes, workerIndexes, replicaCount, workers.size());
         return new Placement(
-                workers.stream().map(NodeInfo::id).toList(), replicationFactor, replicaCount, workerIndexes);
+                workers.stream().map(NodeInfo::id).toList(),
+                workers.stream().map(NodeInfo::failureDomain).toList(),
+                replicationFactor,
+                replicaCount,
+                workerIndexes);
     }
 
     private static long sumBytes(int[] members, long[] storedBytes) {

@@ -1,0 +1,188 @@
+package org.skyshard.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cli.Terminal;
+import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.proto.ReleaseReplication;
+import org.skyshard.cluster.proto.ReplicationReport;
+import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code skyshard cluster}. */
+@Command(
+        name = "cluster",
+        description = "Start, inspect and stop a local cluster; check and drain workers.",
+        subcommands = StartCommand.class)
+public final class ClusterCommand {
+    record NodeStatus(
+            String id,
+            String role,
+            @Nullable Long pid,
+            String state,
+            String dataDirectory,
+            @Nullable String url,
+            String logFile) {}
+
+    static List<LocalNode> selectNodes(LocalCluster cluster, @Nullable List<String> nodeIds) {
+        return nodeIds == null || nodeIds.isEmpty()
+                ? cluster.listNodes()
+                : nodeIds.stream().distinct().map(cluster::getNode).toList();
+    }
+
+    @Command(name = "status", description = "List the processes of a local cluster.")
+    void printStatus(
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "DIRECTORY",
+                            description = "The cluster's directory.")
+                    Path directory,
+            @Option(names = "--json", description = "Print JSON.") boolean json)
+            throws IOException {
+        List<NodeStatus> nodes = LocalCluster.openCluster(directory).listNodes().stream()
+                .map(ClusterCommand::describeNode)
+                .toList();
+        if (json) {
+            System.out.println(
+                    ClusterLayout.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", nodes)));
+            return;
+        }
+        System.out.printf("%-16s %-6s %-8s %s%n", "NODE", "STATE", "PID", "URL");
+        nodes.forEach(node -> System.out.printf(
+                "%-16s %-6s %-8s %s%n",
+                node.id(), node.state(), Objects.toString(node.pid(), "-"), Objects.toString(node.url(), "")));
+    }
+
+    @Command(name = "stop", description = "Stop a local cluster. Its data stays.")
+    void stopCluster(
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "DIRECTORY",
+                            description = "The cluster's directory.")
+                    Path directory,
+            @Option(names = "--node", paramLabel = "ID", description = "Stop only this node; repeatable.") @Nullable
+                    List<String> nodeIds)
+            throws IOException {
+        LocalCluster cluster = LocalCluster.openCluster(directory);
+        cluster.stopNodes(selectNodes(cluster, nodeIds));
+        System.out.println("Stopped. The data is in " + directory + ".");
+    }
+
+    @Command(
+            name = "health",
+            description = "Report replication by release and worker. Fails if a replica is on a worker that is down.")
+    void printHealth(@Mixin ClusterAddress address) throws IOException {
+        try (ClusterAdministration administration = address.openAdministration()) {
+            ReplicationReport report = administration.fetchReplicationReport();
+            System.out.printf(
+                    "%-24s %8s %12s %17s %12s %7s%n",
+                    "RELEASE", "UNITS", "REPLICATION", "UNDER-REPLICATED", "UNAVAILABLE", "MOVING");
+            report.getReleasesList()
+                    .forEach(release -> System.out.printf(
+                            "%-24s %8d %12d %17d %12d %7s%n",
+                            release.getName(),
+                            release.getUnitCount(),
+                            release.getReplicationFactor(),
+                            release.getUnderReplicatedUnitCount(),
+                            release.getUnavailableUnitCount(),
+                            release.getMoving() ? "yes" : "no"));
+            System.out.printf("%n%-24s %-14s %8s %16s%n", "WORKER", "STATE", "UNITS", "BYTES");
+            report.getWorkersList()
+                    .forEach(worker -> System.out.printf(
+                            "%-24s %-14s %8d %16d%n",
+                            worker.getId(),
+                            (worker.getLive() ? "up" : "down") + (worker.getDraining() ? ",draining" : ""),
+                            worker.getUnitCount(),
+                            worker.getStoredBytes()));
+            List<String> downIds = report.getWorkersList().stream()
+                    .filter(worker -> !worker.getLive() && worker.getUnitCount() > 0)
+                    .map(WorkerReplication::getId)
+                    .toList();
+            if (!downIds.isEmpty()) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "workers with replicas are down: " + String.join(", ", downIds));
+            }
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = "Move all replicas off a worker, live or dead, and wait until it holds none.")
+    void drainWorker(
+            @Mixin ClusterAddress address,
+            @Parameters(paramLabel = "WORKER", description = "The worker's ID.") String workerId,
+            @Option(names = "--no-wait", description = "Return as soon as the move has been requested.") boolean noWait)
+            throws IOException {
+        try (ClusterAdministration administration = address.openAdministration()) {
+            findWorker(administration.fetchReplicationReport(), workerId);
+            administration.setDraining(workerId, true);
+            if (!noWait) {
+                awaitDrain(administration, workerId);
+            }
+            System.out.println(workerId + (noWait ? " is draining." : " holds no replica."));
+        }
+    }
+
+    @Command(name = "undrain", description = "Let a drained worker receive replicas again.")
+    void undrainWorker(
+            @Mixin ClusterAddress address,
+            @Parameters(paramLabel = "WORKER", description = "The worker's ID.") String workerId)
+            throws IOException {
+        try (ClusterAdministration administration = address.openAdministration()) {
+            findWorker(administration.fetchReplicationReport(), workerId);
+            administration.setDraining(workerId, false);
+        }
+    }
+
+    private static NodeStatus describeNode(LocalNode node) {
+        Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
+        return new NodeStatus(
+                node.getId(),
+                node.role().getLowerCaseName(),
+                pid,
+                pid == null ? "down" : "up",
+                node.getDataDirectory().toString(),
+                node.getUrl(),
+                node.getLogFile().toString());
+    }
+
+    private static WorkerReplication findWorker(ReplicationReport report, String workerId) {
+        return report.getWorkersList().stream()
+                .filter(worker -> worker.getId().equals(workerId))
+                .findFirst()
+                .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "the cluster has no worker " + workerId));
+    }
+
+    private static void awaitDrain(ClusterAdministration administration, String workerId) {
+        int idlePollCount = 0;
+        while (idlePollCount < 30) {
+            Concurrency.sleepFor(Duration.ofSeconds(1));
+            ReplicationReport report = administration.fetchReplicationReport();
+            int unitCount = findWorker(report, workerId).getUnitCount();
+            if (unitCount == 0) {
+                Terminal.showProgress("");
+                return;
+            }
+            Terminal.showProgress(unitCount + " units remain");
+            idlePollCount =
+                    report.getReleasesList().stream().anyMatch(ReleaseReplication::getMoving) ? 0 : idlePollCount + 1;
+        }
+        throw new SkyshardException(
+                ErrorCode.CONFLICT,
+                workerId
+                        + " still holds replicas, because no other failure domain can take them or they have no live source; it stays draining until a worker is added or 'skyshard cluster undrain' is run");
+    }
+}

@@ -1,0 +1,165 @@
+package org.skyshard.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.DirectoryLock;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** A cluster whose nodes are processes on this machine, with all state in one directory. */
+public final class LocalCluster {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Path directory;
+    private final ClusterLayout layout;
+
+    public LocalCluster(Path directory, ClusterLayout layout) {
+        this.directory = directory.toAbsolutePath().normalize();
+        this.layout = layout;
+    }
+
+    public static LocalCluster openCluster(Path directory) throws IOException {
+        return new LocalCluster(directory, ClusterLayout.readLayout(directory));
+    }
+
+    public ClusterLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the metadata members, the coordinators and the workers, in that order. */
+    public List<LocalNode> listNodes() {
+        return Arrays.stream(NodeRole.values())
+                .flatMap(role -> IntStream.range(0, layout.countNodes(role))
+                        .mapToObj(index -> new LocalNode(directory, layout, role, index)))
+                .toList();
+    }
+
+    public LocalNode getNode(String nodeId) {
+        return listNodes().stream()
+                .filter(node -> node.getId().equals(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.NOT_FOUND, "the cluster in " + directory + " has no node " + nodeId));
+    }
+
+    /**
+     * Stores the layout, starts those of {@code nodes} that are down, and waits until they serve. If that fails and
+     * the whole cluster was down, they are stopped again.
+     *
+     * @param progress receives a description of each change
+     */
+    public void startNodes(List<LocalNode> nodes, Consumer<String> progress) throws IOException {
+        try (Subscription _ = DirectoryLock.lockDirectory(directory)) {
+            boolean wasDown =
+                    listNodes().stream().allMatch(node -> node.findProcess().isEmpty());
+            List<LocalNode> downNodes =
+                    nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+            downNodes.forEach(LocalCluster::checkHttpPort);
+            layout.writeLayout(directory);
+            if (wasDown) {
+                LocalFileStore.deleteTree(directory.resolve("lib"));
+            }
+            String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
+            Map<LocalNode, Process> processes = new LinkedHashMap<>();
+            try {
+                for (LocalNode node : downNodes) {
+                    processes.put(node, node.startProcess(classPath));
+                }
+                awaitReadiness(processes, progress);
+            } catch (IOException | RuntimeException failure) {
+                if (wasDown) {
+                    processes.values().forEach(Process::destroyForcibly);
+                }
+                throw failure;
+            }
+        }
+    }
+
+    /** Terminates the nodes, metadata members last, and kills those that do not exit in time. */
+    public void stopNodes(List<LocalNode> nodes) {
+        for (boolean metadata : new boolean[] {false, true}) {
+            List<LocalNode> group = nodes.stream()
+                    .filter(node -> (node.role() == NodeRole.METADATA) == metadata)
+                    .toList();
+            group.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+            if (!awaitExit(group)) {
+                killNodes(group);
+            }
+        }
+    }
+
+    /** Sends SIGKILL and waits until the processes have ended. */
+    public void killNodes(List<LocalNode> nodes) {
+        nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+        if (!awaitExit(nodes)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot kill "
+                            + nodes.stream()
+                                    .filter(node -> node.findProcess().isPresent())
+                                    .map(LocalNode::getId)
+                                    .toList());
+        }
+    }
+
+    private static boolean awaitExit(List<LocalNode> nodes) {
+        return Concurrency.waitUntil(
+                () -> nodes.stream().allMatch(node -> node.findProcess().isEmpty()), STOP_TIMEOUT);
+    }
+
+    private static void checkHttpPort(LocalNode node) {
+        // A process that was just killed keeps its sockets for a moment.
+        if (node.role() == NodeRole.COORDINATOR
+                && !Concurrency.waitUntil(() -> Ports.isFree(node.getHttpPort()), Duration.ofSeconds(2))) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "port " + node.getHttpPort() + " is in use; choose another with --port");
+        }
+    }
+
+    private void awaitReadiness(Map<LocalNode, Process> processes, Consumer<String> progress) throws IOException {
+        Duration timeout = Duration.ofSeconds(
+                120 + 10L * processes.size() / Runtime.getRuntime().availableProcessors());
+        long startNanos = System.nanoTime();
+        int lastPendingCount = -1;
+        while (true) {
+            for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
+                LocalNode node = entry.getKey();
+                if (!entry.getValue().isAlive() && !node.isReady()) {
+                    throw new SkyshardException(
+                            ErrorCode.UNAVAILABLE,
+                            node.getId() + " failed to start: " + node.readFailure() + " (log: " + node.getLogFile()
+                                    + ")");
+                }
+            }
+            List<LocalNode> pending =
+                    processes.keySet().stream().filter(node -> !node.isReady()).toList();
+            if (pending.size() != lastPendingCount) {
+                lastPendingCount = pending.size();
+                progress.accept((processes.size() - pending.size()) + " of " + processes.size() + " nodes are ready");
+            }
+            if (pending.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                LocalNode first = pending.getFirst();
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        first.getId() + " is not ready after " + timeout.toSeconds() + " s: " + first.readFailure()
+                                + " (log: " + first.getLogFile() + ")");
+            }
+            Concurrency.sleepFor(Duration.ofMillis(50));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package org.skyshard.cli.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** The options of a node's JVM, shared by {@code cluster start} and {@code node}. */
+public final class JvmOptions {
+    private static final long MIN_HEAP_BYTES = 64 << 20;
+
+    private JvmOptions() {}
+
+    /** Returns the memory that this process may use, which respects container limits. */
+    public static long getUsableMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    public static List<String> createOptions(int coreCount, long heapBytes) {
+        if (heapBytes < MIN_HEAP_BYTES || coreCount < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "a node needs at least 1 core and 64m of memory, but has " + coreCount + " cores and " + heapBytes
+                            + " bytes");
+        }
+        long heapMegabytes = heapBytes >> 20;
+        return List.of(
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xmx" + heapMegabytes + "m",
+                "-Xms" + Math.min(heapMegabytes, 96) + "m",
+                "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",
+                "-XX:ActiveProcessorCount=" + coreCount,
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=15",
+                // Column buffers below half a region are allocated in the young generation.
+                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 32) + "m",
+                // An idle node returns its heap to the operating system.
+                "-XX:G1PeriodicGCInterval=60000",
+                "-XX:TrimNativeHeapInterval=60000",
+                // Writes to the mapped statistics file can stall a safepoint behind a busy disk.
+                "-XX:+PerfDisableSharedMem",
+                "-Djava.awt.headless=true",
+                "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + Math.clamp(coreCount / 2, 2, 16),
+                "-Dio.netty.eventLoopThreads=2",
+                // A virtual thread keeps its carrier during file I/O.
+                "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, coreCount));
+    }
+}

@@ -1,0 +1,89 @@
+package org.skyshard.cli.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.metadata.MemberConfiguration;
+import org.skyshard.cluster.metadata.MetadataMember;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.worker.WorkerNode;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code skyshard node}. */
+@Command(name = "node", description = "Run one node in the foreground.")
+public final class NodeCommand {
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec specification;
+
+    @Command(
+            name = "metadata",
+            description = "Run a metadata member. It uses its port in --metadata and the next three.")
+    void runMetadata(
+            @Mixin NodeOptions options,
+            @Option(
+                            names = "--index",
+                            required = true,
+                            paramLabel = "N",
+                            description = "This member's position in --metadata, from 0.")
+                    int index)
+            throws IOException {
+        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
+            MetadataMember member = new MetadataMember(new MemberConfiguration(
+                    MemberAddress.parseAddresses(options.metadataAddresses),
+                    index,
+                    options.directory,
+                    options.bindHost,
+                    NodeCredentials.loadCredentials(options.credentialsDirectory)));
+            components.accept(member);
+            while (!member.isServing()) {
+                Concurrency.sleepFor(Duration.ofMillis(50));
+            }
+        });
+    }
+
+    @Command(name = "coordinator", description = "Run a coordinator, which serves TAP.")
+    void runCoordinator(
+            @Mixin NodeOptions options,
+            @Mixin ServingNodeOptions servingOptions,
+            @Option(
+                            names = "--port",
+                            defaultValue = "8080",
+                            paramLabel = "PORT",
+                            description = "The HTTP port (default: ${DEFAULT-VALUE}).")
+                    int httpPort)
+            throws IOException {
+        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
+            ClusterRuntime runtime =
+                    new ClusterRuntime(servingOptions.createConfiguration(NodeRole.COORDINATOR, options, httpPort));
+            components.accept(runtime);
+            CoordinatorNode coordinator = new CoordinatorNode(runtime);
+            components.accept(coordinator);
+            coordinator.start();
+            runtime.registerNode();
+            components.accept(runtime::deregisterNode);
+        });
+    }
+
+    @Command(name = "worker", description = "Run a worker, which stores and scans chunks.")
+    void runWorker(@Mixin NodeOptions options, @Mixin ServingNodeOptions servingOptions) throws IOException {
+        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
+            ClusterRuntime runtime =
+                    new ClusterRuntime(servingOptions.createConfiguration(NodeRole.WORKER, options, 0));
+            components.accept(runtime);
+            WorkerNode worker = new WorkerNode(runtime);
+            components.accept(worker);
+            worker.start();
+            runtime.registerNode();
+            components.accept(runtime::deregisterNode);
+        });
+    }
+}

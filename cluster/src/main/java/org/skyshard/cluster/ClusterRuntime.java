@@ -1,0 +1,301 @@
+package org.skyshard.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import com.sun.management.OperatingSystemMXBean;
+import io.grpc.BindableService;
+import io.grpc.stub.StreamObserver;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.FileFetcher;
+import org.skyshard.cluster.file.FileService;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.GrpcRemoteFiles;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.file.WorkerReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.membership.NodeRegistration;
+import org.skyshard.cluster.membership.OnDemandMembership;
+import org.skyshard.cluster.membership.WatchedMembership;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.proto.CounterServiceGrpc;
+import org.skyshard.cluster.proto.CounterValues;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.release.LeasedReleaseCatalog;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.cluster.release.ReplicaReconciler;
+import org.skyshard.cluster.release.WorkerReleases;
+import org.skyshard.cluster.rpc.GrpcChannels;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link NodeRuntime}: gRPC, ZooKeeper and the local disk. Several can run in one process. */
+public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterRuntime.class);
+
+    /** Bounds the repair before registration. A file that is still missing afterwards is read from another replica. */
+    private static final Duration INITIAL_REPAIR_TIMEOUT = Duration.ofSeconds(20);
+
+    private final NodeConfiguration configuration;
+    private final Counters counters = new Counters();
+    private final Deque<Subscription> resources = new ConcurrentLinkedDeque<>();
+    private final RpcServer server;
+    private final ZooKeeperStore metadata;
+    private final ReleaseServices services;
+    private volatile @Nullable LeasedReleaseCatalog releaseCatalog;
+    private volatile @Nullable ReplicaReconciler reconciler;
+    private volatile @Nullable NodeRegistration registration;
+
+    /** Opens the data directory, starts the RPC server, and waits without a timeout for a metadata quorum. */
+    public ClusterRuntime(NodeConfiguration configuration) {
+        this.configuration = configuration;
+        try {
+            Settings settings = configuration.settings();
+            NodeCredentials credentials = NodeCredentials.loadCredentials(configuration.credentialsDirectory());
+            NodeCredentials.checkBindHost(configuration.bindHost(), credentials);
+            resources.push(DirectoryLock.lockDirectory(configuration.dataDirectory()));
+            LocalFileStore files = new LocalFileStore(
+                    configuration.dataDirectory(), settings.getBytes("disk.reserved_bytes", 128 << 20));
+            metadata = new ZooKeeperStore(
+                    configuration.metadataAddresses(),
+                    settings.getDuration("metadata.session_timeout", ZooKeeperStore.DEFAULT_SESSION_TIMEOUT),
+                    credentials);
+            resources.push(metadata::close);
+            server = new RpcServer(configuration.id(), configuration.bindHost(), configuration.rpcPort(), credentials);
+            resources.push(server::close);
+            GrpcChannels channels = new GrpcChannels(credentials);
+            resources.push(channels::close);
+            Membership membership = retryUntilAvailable(this::createMembership);
+            GrpcRemoteFiles remoteFiles = new GrpcRemoteFiles(channels, membership);
+            services = new ReleaseServices(
+                    describeNode(configuration, server.getPort()),
+                    settings,
+                    counters,
+                    metadata,
+                    membership,
+                    channels,
+                    files,
+                    remoteFiles,
+                    new FileFetcher(files, remoteFiles),
+                    new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining));
+            server.addDiskBoundService(new FileService(files, services.fetcher()));
+            server.addService(new CounterService());
+            registerGauges(files);
+            startReleaseComponents();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    /** Makes the node visible to the others. A worker first reconciles its files with the release catalog. */
+    public void registerNode() {
+        if (reconciler != null) {
+            reconciler.awaitFirstPass(INITIAL_REPAIR_TIMEOUT);
+        }
+        registration = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
+        LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
+    }
+
+    /** Removes the node from the membership, so that the others stop sending work before it shuts down. */
+    public void deregisterNode() {
+        NodeRegistration registered = registration;
+        registration = null;
+        if (registered != null) {
+            registered.close();
+        }
+    }
+
+    @Override
+    public NodeConfiguration getConfiguration() {
+        return configuration;
+    }
+
+    @Override
+    public NodeInfo getLocalNode() {
+        return services.localNode();
+    }
+
+    @Override
+    public void addService(BindableService service) {
+        server.addService(service);
+    }
+
+    @Override
+    public Counters getCounters() {
+        return counters;
+    }
+
+    @Override
+    public Map<String, Long> fetchCounters(NodeInfo node) {
+        return RpcErrors.invokeCall(
+                        () -> CounterServiceGrpc.newBlockingStub(getChannels().getChannel(node, Lane.INTERACTIVE))
+                                .withDeadlineAfter(Duration.ofSeconds(5))
+                                .getCounters(EmptyMessage.getDefaultInstance()))
+                .getValuesMap();
+    }
+
+    @Override
+    public RpcChannels getChannels() {
+        return services.channels();
+    }
+
+    @Override
+    public MetadataStore getMetadataStore() {
+        return metadata;
+    }
+
+    @Override
+    public Membership getMembership() {
+        return services.membership();
+    }
+
+    @Override
+    public FileStore getFileStore() {
+        return services.files();
+    }
+
+    @Override
+    public RemoteFiles getRemoteFiles() {
+        return services.remoteFiles();
+    }
+
+    @Override
+    public ReplicatedFiles getReplicatedFiles() {
+        return services.replicatedFiles();
+    }
+
+    @Override
+    public ReleaseCatalog getReleaseCatalog() {
+        return requireNonNull(releaseCatalog, "only a coordinator has a release catalog");
+    }
+
+    @Override
+    public WorkerReleases getWorkerReleases() {
+        return requireNonNull(reconciler, "only a worker has replicas");
+    }
+
+    @Override
+    public void close() {
+        deregisterNode();
+        for (Subscription resource = resources.poll(); resource != null; resource = resources.poll()) {
+            resource.close();
+        }
+    }
+
+    private static NodeInfo describeNode(NodeConfiguration configuration, int rpcPort) {
+        String scheme = configuration.credentialsDirectory() == null ? "http://" : "https://";
+        String url = configuration.role() != NodeRole.COORDINATOR
+                ? ""
+                : configuration
+                        .settings()
+                        .getString(
+                                "http.url",
+                                scheme
+                                        + HostAndPort.fromParts(
+                                                configuration.advertisedHost(), configuration.httpPort()));
+        return new NodeInfo(
+                configuration.id(),
+                configuration.role(),
+                new SecureRandom().nextLong(),
+                configuration.advertisedHost(),
+                rpcPort,
+                configuration.failureDomain(),
+                configuration.coreCount(),
+                configuration.memoryBytes(),
+                url);
+    }
+
+    private static <T> T retryUntilAvailable(Supplier<T> step) {
+        while (true) {
+            try {
+                return step.get();
+            } catch (SkyshardException failure) {
+                if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+                    throw failure;
+                }
+                LOG.warn("waiting to start: {}", failure.getMessage());
+                Concurrency.sleepFor(Duration.ofMillis(200));
+            }
+        }
+    }
+
+    private Membership createMembership() {
+        metadata.awaitWriteBarrier();
+        if (configuration.role() == NodeRole.WORKER) {
+            return new OnDemandMembership(metadata);
+        }
+        WatchedMembership membership = new WatchedMembership(metadata);
+        resources.push(membership::close);
+        return membership;
+    }
+
+    private void startReleaseComponents() {
+        if (configuration.role() == NodeRole.WORKER) {
+            ReplicaReconciler created = retryUntilAvailable(() -> new ReplicaReconciler(services));
+            resources.push(created::close);
+            server.addDiskBoundService(created.createService());
+            reconciler = created;
+        } else {
+            LeasedReleaseCatalog created = retryUntilAvailable(() -> new LeasedReleaseCatalog(services));
+            resources.push(created::close);
+            server.addService(created.getService());
+            releaseCatalog = created;
+        }
+    }
+
+    private void registerGauges(FileStore files) {
+        counters.registerGauge(
+                "cpu_nanos",
+                () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getProcessCpuTime());
+        counters.registerGauge(
+                "heap_used_bytes",
+                () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+        counters.registerGauge(
+                "gc_millis",
+                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum());
+        counters.registerGauge(
+                "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
+        counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
+    }
+
+    private boolean isDraining(String workerId) {
+        return releaseCatalog != null
+                ? releaseCatalog.isDraining(workerId)
+                : reconciler != null && reconciler.isDraining(workerId);
+    }
+
+    private final class CounterService extends CounterServiceGrpc.CounterServiceImplBase {
+        @Override
+        public void getCounters(EmptyMessage request, StreamObserver<CounterValues> observer) {
+            RpcErrors.sendResponse(
+                    observer,
+                    () -> CounterValues.newBuilder()
+                            .putAllValues(counters.createSnapshot())
+                            .build());
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package org.skyshard.cluster.release;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.StoredFile;
+
+/**
+ * The manifests and placements that the catalog refers to. Every node keeps a durable copy of each, so a release stays
+ * usable as long as any node survives. Thread-safe.
+ */
+final class CatalogFiles {
+    private static final int MIN_REPLICA_COUNT = 3;
+
+    private final ReleaseServices services;
+    private final Map<String, ReleaseManifest> manifestsByHash = new ConcurrentHashMap<>();
+    private final Map<String, Placement> placementsByName = new ConcurrentHashMap<>();
+
+    CatalogFiles(ReleaseServices services) {
+        this.services = services;
+    }
+
+    static String getPlacementDirectory(String releaseDirectory) {
+        return releaseDirectory + "/placements";
+    }
+
+    static boolean isCatalogFile(ReleaseRecord release, String name) {
+        return name.equals(release.getManifest().getName())
+                || name.startsWith(getPlacementDirectory(release.getDirectory()));
+    }
+
+    static FileInfo describeFile(StoredFile file) {
+        return new FileInfo(file.name(), file.size(), file.checksum());
+    }
+
+    static long[] computeUnitBytes(ReleaseManifest manifest) {
+        return IntStream.range(0, manifest.getUnitCount())
+                .mapToLong(manifest::getUnitBytes)
+                .toArray();
+    }
+
+    @Nullable
+    ReleaseManifest findCachedManifest(String manifestHash) {
+        return manifestsByHash.get(manifestHash);
+    }
+
+    ReleaseManifest loadManifest(ReleaseRecord release) {
+        return loadOnce(manifestsByHash, release.getManifestHash(), () -> {
+            ReleaseManifest manifest = ReleaseManifest.parse(readFile(release.getManifest()));
+            if (!manifest.getHash().equals(release.getManifestHash())) {
+                throw new SkyshardException(
+                        ErrorCode.CORRUPT_DATA,
+                        "manifest of release " + release.getName() + " has hash " + manifest.getHash() + ", expected "
+                                + release.getManifestHash());
+            }
+            return manifest;
+        });
+    }
+
+    Placement loadPlacement(FileReferenceMessage reference) {
+        return loadOnce(placementsByName, reference.getName(), () -> Placement.parseBytes(readFile(reference)));
+    }
+
+    FileReferenceMessage writeManifest(ReleaseManifest manifest) {
+        return writeFile(manifest.getDirectory() + "/manifests/" + manifest.getHash(), manifest.toBytes());
+    }
+
+    FileReferenceMessage writePlacement(String releaseDirectory, Placement placement) {
+        return writeFile(getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID(), placement.toBytes());
+    }
+
+    /** Forgets whatever {@code snapshot} does not refer to. */
+    void evictUnreferenced(CatalogSnapshot snapshot) {
+        List<ReleaseRecord> releases = snapshot.catalog().getReleasesList();
+        manifestsByHash
+                .values()
+                .removeIf(manifest -> releases.stream()
+                        .noneMatch(release -> release.getDirectory().equals(manifest.getDirectory())));
+        placementsByName
+                .keySet()
+                .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
+    }
+
+    /** Deletes the local placement files that {@code release} does not refer to and that are older than a day. */
+    void deleteOldPlacements(ReleaseRecord release) {
+        String directory = getPlacementDirectory(release.getDirectory());
+        // The age protects a file that is written but not yet committed. Its writer also keeps a copy, so one wrong
+        // clock loses nothing.
+        long cutoffMillis = Instant.now().minus(Duration.ofDays(1)).toEpochMilli();
+        services.files().listDirectory(directory).stream()
+                .map(name -> directory + "/" + name)
+                .filter(name -> !refersToPlacement(release, name)
+                        && services.files().resolvePath(name).toFile().lastModified() < cutoffMillis)
+                .forEach(services.files()::deleteByPrefix);
+    }
+
+    private static boolean refersToPlacement(ReleaseRecord release, String name) {
+        return name.equals(release.getPlacement().getName())
+                || name.equals(release.getTargetPlacement().getName());
+    }
+
+    private <T> T loadOnce(Map<String, T> cache, String key, Supplier<T> loader) {
+        T cached = cache.get(key);
+        return cached != null ? cached : cache.computeIfAbsent(key, _ -> loader.get());
+    }
+
+    private FileReferenceMessage writeFile(String name, byte[] data) {
+        services.files().writeFile(name, data);
+        return services.replicatedFiles()
+                .writeFile(name, data, MIN_REPLICA_COUNT)
+                .toMessage();
+    }
+
+    private byte[] readFile(FileReferenceMessage reference) {
+        FileInfo file = FileInfo.fromMessage(reference);
+        try {
+            if (!services.files().isIntact(file, _ -> {})) {
+                services.fetcher()
+                        .fetchFile(file, services.iterateSharedFileSources(reference.getHolderIdsList()), _ -> {});
+            }
+            byte[] data = Files.readAllBytes(services.files().resolvePath(file.name()));
+            file.checkContent(FileInfo.describeBytes(file.name(), data));
+            return data;
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        } catch (SkyshardException failure) {
+            if (failure.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
+                throw failure;
+            }
+            // A node whose disk is full works without a local copy.
+            return services.replicatedFiles().readFile(FileReference.fromMessage(reference));
+        }
+    }
+}

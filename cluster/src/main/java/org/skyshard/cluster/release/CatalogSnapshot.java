@@ -1,0 +1,59 @@
+package org.skyshard.cluster.release;
+
+import java.util.List;
+import java.util.Optional;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** One version of the release catalog. */
+record CatalogSnapshot(CatalogRecord catalog, int version) {
+    static ReleaseState getState(ReleaseRecord release) {
+        return ReleaseState.valueOf(release.getState());
+    }
+
+    Optional<ReleaseRecord> findByName(String name) {
+        return catalog.getReleasesList().stream()
+                .filter(release -> release.getName().equals(name))
+                .findFirst();
+    }
+
+    ReleaseRecord getByName(String name) {
+        return findByName(name)
+                .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "release " + name + " does not exist"));
+    }
+
+    Optional<ReleaseRecord> findByHash(String manifestHash) {
+        return listCompleteReleases().stream()
+                .filter(release -> release.getManifestHash().equals(manifestHash))
+                .findFirst();
+    }
+
+    /** Returns the releases that have a manifest and a placement. */
+    List<ReleaseRecord> listCompleteReleases() {
+        return catalog.getReleasesList().stream()
+                .filter(ReleaseRecord::hasManifest)
+                .toList();
+    }
+
+    /** Returns a builder in which {@code release} replaces the release of the same name, if any. */
+    CatalogRecord.Builder putRelease(ReleaseRecord release) {
+        return removeRelease(release.getName()).addReleases(release);
+    }
+
+    CatalogRecord.Builder removeRelease(String name) {
+        return catalog.toBuilder()
+                .clearReleases()
+                .addAllReleases(catalog.getReleasesList().stream()
+                        .filter(release -> !release.getName().equals(name))
+                        .toList());
+    }
+
+    /** Returns the operation that replaces exactly this version. */
+    MetadataOperation createUpdate(CatalogRecord.Builder replacement) {
+        return new MetadataOperation.Update(
+                CatalogStore.CATALOG_PATH, replacement.build().toByteArray(), version);
+    }
+}

@@ -1,0 +1,259 @@
+package org.skyshard.cluster.release;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.ReleaseManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator's {@link ReleaseCatalog}. Queries are served from a cache under a {@link CatalogLease}. */
+public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LeasedReleaseCatalog.class);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+    private final ReleaseServices services;
+    private final CatalogFiles catalogFiles;
+    private final ReleaseStager stager;
+    private final ReleaseTransitions transitions;
+    private final ReplicationReporter reporter;
+    private final CatalogLease lease;
+    private final BackgroundTask loader =
+            new BackgroundTask("release-loader", MAINTENANCE_INTERVAL, this::loadReleases);
+    private final List<BackgroundTask> tasks;
+
+    /** The newest loaded placement by manifest hash, so that no query waits for a changed placement to load. */
+    private final Map<String, AtomicReference<Placement>> placements = new ConcurrentHashMap<>();
+
+    public LeasedReleaseCatalog(ReleaseServices services) {
+        this.services = services;
+        catalogFiles = new CatalogFiles(services);
+        stager = new ReleaseStager(services, catalogFiles);
+        transitions = new ReleaseTransitions(services.metadata());
+        lease = new CatalogLease(
+                services.metadata(),
+                services.localNode().id(),
+                services.settings().getDuration("release.lease", Duration.ofSeconds(10)),
+                loader::requestRun);
+        reporter = new ReplicationReporter(services, catalogFiles, lease::getSnapshot);
+        ReplicationManager replication = new ReplicationManager(services, catalogFiles);
+        tasks = List.of(
+                loader,
+                new BackgroundTask(
+                        "release-maintenance",
+                        MAINTENANCE_INTERVAL,
+                        () -> transitions.runMaintenance(lease.getSnapshot())),
+                new BackgroundTask(
+                        "replication", MAINTENANCE_INTERVAL, () -> replication.runMaintenance(lease.getSnapshot())));
+        tasks.forEach(BackgroundTask::start);
+        loader.requestRun();
+    }
+
+    public BindableService getService() {
+        return reporter;
+    }
+
+    public boolean isDraining(String workerId) {
+        return lease.getSnapshot().catalog().getDrainingWorkerIdsList().contains(workerId);
+    }
+
+    @Override
+    public PinnedRelease pinRelease(@Nullable String name) {
+        if (name != null) {
+            refreshIfConnected();
+        } else if (!lease.isAuthoritative() && !lease.awaitRenewal()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the current release is unknown without a metadata quorum; name the release, as in RELEASE.table");
+        }
+        return lease.addPin(snapshot -> snapshot.findByName(
+                                name == null ? snapshot.catalog().getCurrentName() : name)
+                        .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.PUBLISHED))
+                .map(this::openPin)
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.NOT_FOUND,
+                        name == null
+                                ? "there is no current release; publish one with 'skyshard release publish'"
+                                : "there is no published release named " + name));
+    }
+
+    @Override
+    public PinnedRelease pinReleaseByHash(String manifestHash) {
+        if (lease.getSnapshot().findByHash(manifestHash).isEmpty() && !lease.awaitRenewal()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "release " + manifestHash + " is unknown without a metadata quorum");
+        }
+        return lease.addPin(snapshot -> snapshot.findByHash(manifestHash))
+                .map(this::openPin)
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.NOT_FOUND, "the release with manifest hash " + manifestHash + " was dropped"));
+    }
+
+    @Override
+    public List<MetadataOperation> createPinOperations(String manifestHash, String holderId) {
+        String pinsPath = CatalogStore.getPinsPath(manifestHash);
+        return List.of(
+                new MetadataOperation.Check(pinsPath, MetadataOperation.ANY_VERSION),
+                new MetadataOperation.Create(pinsPath + "/" + holderId, new byte[0]));
+    }
+
+    @Override
+    public List<MetadataOperation> createUnpinOperations(String manifestHash, String holderId) {
+        String path = CatalogStore.getPinsPath(manifestHash) + "/" + holderId;
+        return services.metadata().getValue(path).isEmpty()
+                ? List.of()
+                : List.of(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
+    }
+
+    @Override
+    public List<ReleaseStatus> listReleases() {
+        refreshIfConnected();
+        CatalogRecord catalog = lease.getSnapshot().catalog();
+        return catalog.getReleasesList().stream()
+                .map(release -> new ReleaseStatus(
+                        release.getName(),
+                        release.getManifestHash(),
+                        CatalogSnapshot.getState(release),
+                        release.getName().equals(catalog.getCurrentName()),
+                        release.getReplicationFactor(),
+                        release.getUnitCount(),
+                        release.getTotalBytes(),
+                        Instant.ofEpochMilli(release.getStagedAtMillis())))
+                .sorted(Comparator.comparing(ReleaseStatus::name))
+                .toList();
+    }
+
+    @Override
+    public List<NodeInfo> getPlacementWorkers() {
+        return services.membership().getWorkers().stream()
+                .filter(worker -> !isDraining(worker.id()))
+                .toList();
+    }
+
+    @Override
+    public LoadRecord beginLoad(String name, LoadRecord proposed) {
+        LoadRecord load = stager.beginLoad(name, proposed);
+        lease.awaitRenewal();
+        return load;
+    }
+
+    @Override
+    public void stageRelease(ReleaseManifest manifest, Placement placement) {
+        stager.stageRelease(manifest, placement);
+        lease.awaitRenewal();
+    }
+
+    @Override
+    public void publishRelease(String name) {
+        transitions.publishRelease(name);
+    }
+
+    @Override
+    public boolean dropRelease(String name, Duration timeout) {
+        boolean deleted = transitions.dropRelease(name, timeout);
+        lease.awaitRenewal();
+        return deleted;
+    }
+
+    @Override
+    public List<String> verifyRelease(String name) {
+        return stager.verifyRelease(name);
+    }
+
+    @Override
+    public void close() {
+        tasks.forEach(BackgroundTask::close);
+        lease.close();
+        if (services.membership().isConnected()) {
+            lease.deleteLease();
+        }
+    }
+
+    private void refreshIfConnected() {
+        if (!lease.isAuthoritative() && services.membership().isConnected()) {
+            lease.awaitRenewal();
+        }
+    }
+
+    private PinnedRelease openPin(ReleaseRecord release) {
+        try {
+            return new Pin(catalogFiles.loadManifest(release), getPlacementCell(release));
+        } catch (RuntimeException failure) {
+            lease.removePin(release.getManifestHash());
+            throw failure;
+        }
+    }
+
+    private AtomicReference<Placement> getPlacementCell(ReleaseRecord release) {
+        return placements.computeIfAbsent(
+                release.getManifestHash(),
+                _ -> new AtomicReference<>(catalogFiles.loadPlacement(release.getPlacement())));
+    }
+
+    private void loadReleases() {
+        CatalogSnapshot snapshot = lease.getSnapshot();
+        for (ReleaseRecord release : snapshot.listCompleteReleases()) {
+            try {
+                catalogFiles.loadManifest(release);
+                getPlacementCell(release).set(catalogFiles.loadPlacement(release.getPlacement()));
+                catalogFiles.deleteOldPlacements(release);
+            } catch (SkyshardException failure) {
+                LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());
+            }
+        }
+        // Evicts by the newest snapshot, because a query may have pinned a release that appeared meanwhile.
+        placements
+                .keySet()
+                .removeIf(hash -> lease.getSnapshot().findByHash(hash).isEmpty());
+        catalogFiles.evictUnreferenced(lease.getSnapshot());
+        var _ = reporter.refreshReport();
+        if (services.membership().isConnected()) {
+            new CatalogStore(services.metadata()).deleteDroppedDirectories(snapshot, services.files());
+        }
+    }
+
+    private final class Pin implements PinnedRelease {
+        private final ReleaseManifest manifest;
+        private final AtomicReference<Placement> placement;
+        private final AtomicBoolean closed = new AtomicBoolean();
+
+        Pin(ReleaseManifest manifest, AtomicReference<Placement> placement) {
+            this.manifest = manifest;
+            this.placement = placement;
+        }
+
+        @Override
+        public ReleaseManifest getManifest() {
+            return manifest;
+        }
+
+        @Override
+        public Placement getPlacement() {
+            return requireNonNull(placement.get());
+        }
+
+        @Override
+        public void close() {
+            if (!closed.getAndSet(true)) {
+                lease.removePin(manifest.getHash());
+            }
+        }
+    }
+}

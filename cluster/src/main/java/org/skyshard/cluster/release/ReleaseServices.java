@@ -1,0 +1,62 @@
+package org.skyshard.cluster.release;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.skyshard.cluster.Counters;
+import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.file.FileFetcher;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.membership.NodeRegistration;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
+
+/** The services of a node on which its release components are built. */
+public record ReleaseServices(
+        NodeInfo localNode,
+        Settings settings,
+        Counters counters,
+        MetadataStore metadata,
+        Membership membership,
+        RpcChannels channels,
+        LocalFileStore files,
+        RemoteFiles remoteFiles,
+        FileFetcher fetcher,
+        ReplicatedFiles replicatedFiles) {
+    ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
+        return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
+    }
+
+    /** Returns the registered nodes among {@code nodeIds} other than this one, resolving each only when it is reached. */
+    Iterator<NodeInfo> iteratePeers(Stream<String> nodeIds) {
+        return nodeIds.filter(id -> !id.equals(localNode.id()))
+                .map(membership::findNode)
+                .filter(Optional::isPresent)
+                .map(Optional::get)
+                .iterator();
+    }
+
+    /**
+     * Returns the sources of a file that every node stores. Random nodes come first, so that the file spreads from node
+     * to node instead of overloading its first holders; all other nodes come last, in case those are down.
+     */
+    Iterator<NodeInfo> iterateSharedFileSources(List<String> holderIds) {
+        List<String> nodeIds = new ArrayList<>(NodeRegistration.listNodeIds(metadata));
+        Collections.shuffle(nodeIds);
+        Set<String> ordered = new LinkedHashSet<>(nodeIds.subList(0, Math.min(2, nodeIds.size() / 16)));
+        ordered.addAll(holderIds);
+        ordered.addAll(nodeIds);
+        return iteratePeers(ordered.stream());
+    }
+}

@@ -1,0 +1,174 @@
+package org.skyshard.cluster.release;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.VerifyReplicasResponse;
+import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.StoredFile;
+
+/** Registers loads, and stages and verifies releases. Thread-safe. */
+final class ReleaseStager {
+    private static final int MAX_REPORTED_PROBLEMS = 5;
+    private static final int MAX_ATTEMPTS = 3;
+
+    private final ReleaseServices services;
+    private final CatalogFiles catalogFiles;
+    private final CatalogStore store;
+
+    ReleaseStager(ReleaseServices services, CatalogFiles catalogFiles) {
+        this.services = services;
+        this.catalogFiles = catalogFiles;
+        store = new CatalogStore(services.metadata());
+    }
+
+    LoadRecord beginLoad(String name, LoadRecord proposed) {
+        CatalogStore.checkDirectory(proposed.directory());
+        ReleaseRecord release = store.updateCatalog(snapshot -> {
+                    if (snapshot.findByName(name).isPresent()) {
+                        return List.of();
+                    }
+                    if (services.metadata()
+                                    .getValue(CatalogStore.getTombstonePath(proposed.directory()))
+                                    .isPresent()
+                            || snapshot.catalog().getReleasesList().stream()
+                                    .anyMatch(other -> other.getDirectory().equals(proposed.directory()))) {
+                        throw new SkyshardException(
+                                ErrorCode.CONFLICT, "directory " + proposed.directory() + " was used by another load");
+                    }
+                    ReleaseRecord loading = ReleaseRecord.newBuilder()
+                            .setName(name)
+                            .setState(ReleaseState.LOADING.name())
+                            .setDirectory(proposed.directory())
+                            .build();
+                    return List.of(
+                            snapshot.createUpdate(snapshot.putRelease(loading)),
+                            new MetadataOperation.Create(
+                                    CatalogStore.getLoadPath(proposed.directory()), proposed.data()));
+                })
+                .getByName(name);
+        return services.metadata()
+                .getValue(CatalogStore.getLoadPath(release.getDirectory()))
+                .filter(_ -> CatalogSnapshot.getState(release) == ReleaseState.LOADING)
+                .map(value -> new LoadRecord(release.getDirectory(), value.data()))
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.CONFLICT, "release " + name + " already exists and is " + release.getState()));
+    }
+
+    void stageRelease(ReleaseManifest manifest, Placement placement) {
+        if (placement.getUnitCount() != manifest.getUnitCount()) {
+            throw new IllegalArgumentException("placement has " + placement.getUnitCount()
+                    + " units, but the manifest has " + manifest.getUnitCount());
+        }
+        if (isStaged(store.readLatestCatalog(), manifest)) {
+            return;
+        }
+        FileReferenceMessage manifestReference = catalogFiles.writeManifest(manifest);
+        ReleaseRecord release = ReleaseRecord.newBuilder()
+                .setName(manifest.getName())
+                .setState(ReleaseState.STAGED.name())
+                .setDirectory(manifest.getDirectory())
+                .setManifestHash(manifest.getHash())
+                .setManifest(manifestReference)
+                .setPlacement(catalogFiles.writePlacement(manifest.getDirectory(), placement))
+                .setReplicationFactor(placement.getReplicationFactor())
+                .setUnitCount(manifest.getUnitCount())
+                .setTotalBytes(
+                        Arrays.stream(CatalogFiles.computeUnitBytes(manifest)).sum()
+                                + manifest.getReplicatedFiles().stream()
+                                        .mapToLong(StoredFile::size)
+                                        .sum())
+                .setStagedAtMillis(Instant.now().toEpochMilli())
+                .build();
+        // The other workers look for replicated tables on the manifest's holders.
+        services.iteratePeers(manifestReference.getHolderIdsList().stream())
+                .forEachRemaining(holder -> manifest.getReplicatedFiles()
+                        .forEach(file -> services.remoteFiles()
+                                .copyFile(
+                                        holder,
+                                        CatalogFiles.describeFile(file),
+                                        services.membership().getWorkers())));
+        List<String> problems = List.of();
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            problems = verifyOnWorkers(release, placement).stream()
+                    .flatMap(response -> response.getUnrepairedList().stream())
+                    .toList();
+            if (problems.isEmpty()) {
+                store.updateCatalog(snapshot -> isStaged(snapshot, manifest)
+                        ? List.of()
+                        : List.of(
+                                snapshot.createUpdate(snapshot.putRelease(release)),
+                                new MetadataOperation.Delete(
+                                        CatalogStore.getLoadPath(release.getDirectory()),
+                                        MetadataOperation.ANY_VERSION),
+                                new MetadataOperation.Create(
+                                        CatalogStore.getPinsPath(manifest.getHash()), new byte[0])));
+                return;
+            }
+            Concurrency.sleepFor(Duration.ofMillis(500));
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "release " + manifest.getName() + " is not durable on all replicas: "
+                        + String.join("; ", problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
+    }
+
+    List<String> verifyRelease(String name) {
+        ReleaseRecord release = store.readLatestCatalog().getByName(name);
+        if (!release.hasManifest()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT, "release " + name + " cannot be verified, because it is " + release.getState());
+        }
+        return verifyOnWorkers(release, catalogFiles.loadPlacement(release.getPlacement())).stream()
+                .flatMap(response ->
+                        Stream.concat(response.getUnrepairedList().stream(), response.getRepairedList().stream()))
+                .toList();
+    }
+
+    private static boolean isStaged(CatalogSnapshot snapshot, ReleaseManifest manifest) {
+        ReleaseRecord release = snapshot.findByName(manifest.getName())
+                .filter(found -> found.getDirectory().equals(manifest.getDirectory()))
+                .filter(found -> CatalogSnapshot.getState(found) != ReleaseState.DROPPING
+                        && (!found.hasManifest() || found.getManifestHash().equals(manifest.getHash())))
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        "the load of release " + manifest.getName() + " was dropped or completed by another command"));
+        return release.hasManifest();
+    }
+
+    /** Asks the live workers and the placement's workers; only the failure of one that holds units is a problem. */
+    private List<VerifyReplicasResponse> verifyOnWorkers(ReleaseRecord release, Placement placement) {
+        Set<String> workerIds = new TreeSet<>(placement.getWorkerIds());
+        services.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+        return Concurrency.mapInParallel(workerIds, workerId -> {
+            try {
+                NodeInfo worker = services.membership()
+                        .findNode(workerId)
+                        .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "the worker is down"));
+                return NodeCalls.callWhileRegistered(
+                        services.membership(),
+                        worker,
+                        () -> services.createReplicaStub(worker).verifyReplicas(release));
+            } catch (SkyshardException failure) {
+                return placement.findUnits(workerId).length == 0
+                        ? VerifyReplicasResponse.getDefaultInstance()
+                        : VerifyReplicasResponse.newBuilder()
+                                .addUnrepaired(workerId + ": " + failure.getMessage())
+                                .build();
+            }
+        });
+    }
+}

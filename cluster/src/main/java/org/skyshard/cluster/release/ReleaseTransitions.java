@@ -1,0 +1,183 @@
+package org.skyshard.cluster.release;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes, drops and deletes releases. Thread-safe.
+ *
+ * <p>A change of visibility has two phases. The first marks the catalog as switching and waits until every lease has
+ * acknowledged that or expired; from then on coordinators confirm the catalog with a quorum before each use. The second
+ * is one write that makes the change and removes the mark. With a single phase, one coordinator could answer from the
+ * new release while another still defaulted to the old one.
+ */
+final class ReleaseTransitions {
+    private static final Logger LOG = LoggerFactory.getLogger(ReleaseTransitions.class);
+    private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(60);
+
+    private final CatalogStore store;
+    private final LeaseTable leases;
+    private long observedSwitchId;
+    private long switchObservedNanos;
+
+    ReleaseTransitions(MetadataStore metadata) {
+        store = new CatalogStore(metadata);
+        leases = new LeaseTable(metadata);
+    }
+
+    void publishRelease(String name) {
+        switchCatalog(snapshot -> {
+            ReleaseRecord release = snapshot.getByName(name);
+            ReleaseState state = CatalogSnapshot.getState(release);
+            if (state == ReleaseState.LOADING || state == ReleaseState.DROPPING) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT, "release " + name + " cannot be published, because it is " + state);
+            }
+            return snapshot.catalog().getCurrentName().equals(name)
+                    ? Optional.empty()
+                    : Optional.of(snapshot.putRelease(changeState(release, ReleaseState.PUBLISHED))
+                            .setCurrentName(name));
+        });
+        LOG.info("published release {}", name);
+    }
+
+    boolean dropRelease(String name, Duration timeout) {
+        String directory = store.readLatestCatalog().getByName(name).getDirectory();
+        // Identified by its directory, because the name may be reused as soon as the release is deleted.
+        Function<CatalogSnapshot, Optional<ReleaseRecord>> finder = snapshot -> snapshot.findByName(name)
+                .filter(release -> release.getDirectory().equals(directory));
+        store.updateCatalog(snapshot -> finder
+                .apply(snapshot)
+                .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.LOADING
+                        || CatalogSnapshot.getState(release) == ReleaseState.STAGED)
+                .map(release -> snapshot.createUpdate(markDropping(snapshot, release)))
+                .stream()
+                .toList());
+        switchCatalog(snapshot -> finder.apply(snapshot)
+                .filter(release -> CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
+                .map(release -> markDropping(snapshot, release)));
+        return Concurrency.waitUntil(
+                () -> {
+                    CatalogSnapshot snapshot = store.readCatalog();
+                    boolean deleted = finder.apply(snapshot)
+                            .map(release -> deleteIfUnpinned(snapshot, release))
+                            .orElse(true);
+                    if (!deleted) {
+                        Concurrency.sleepFor(Duration.ofMillis(100));
+                    }
+                    return deleted;
+                },
+                timeout);
+    }
+
+    /** Expires leases, and completes or undoes what a crashed coordinator left. Called by one thread. */
+    void runMaintenance(CatalogSnapshot snapshot) {
+        var _ = leases.listValidLeases();
+        for (ReleaseRecord release : snapshot.catalog().getReleasesList()) {
+            if (CatalogSnapshot.getState(release) == ReleaseState.DROPPING) {
+                deleteIfUnpinned(snapshot, release);
+            }
+        }
+        long switchId = snapshot.catalog().getSwitchId();
+        if (switchId != observedSwitchId) {
+            observedSwitchId = switchId;
+            switchObservedNanos = System.nanoTime();
+        } else if (switchId != 0 && System.nanoTime() - switchObservedNanos > SWITCH_TIMEOUT.toNanos()) {
+            store.updateCatalog(latest -> latest.catalog().getSwitchId() == switchId
+                    ? List.of(latest.createUpdate(latest.catalog().toBuilder().clearSwitchId()))
+                    : List.of());
+        }
+    }
+
+    private static ReleaseRecord changeState(ReleaseRecord release, ReleaseState state) {
+        return release.toBuilder().setState(state.name()).build();
+    }
+
+    private static CatalogRecord.Builder markDropping(CatalogSnapshot snapshot, ReleaseRecord release) {
+        CatalogRecord.Builder catalog = snapshot.putRelease(changeState(release, ReleaseState.DROPPING));
+        return catalog.getCurrentName().equals(release.getName()) ? catalog.clearCurrentName() : catalog;
+    }
+
+    /** Applies {@code change} in two phases; it returns nothing if the catalog already includes it. */
+    private void switchCatalog(Function<CatalogSnapshot, Optional<CatalogRecord.Builder>> change) {
+        AtomicBoolean applied = new AtomicBoolean();
+        while (!applied.get()) {
+            CatalogSnapshot marked = store.updateCatalog(snapshot -> {
+                applied.set(change.apply(snapshot).isEmpty());
+                return applied.get() || snapshot.catalog().getSwitchId() != 0
+                        ? List.of()
+                        : List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
+                                .setSwitchId(ThreadLocalRandom.current().nextLong() | 1)));
+            });
+            long switchId = marked.catalog().getSwitchId();
+            if (applied.get() || switchId == 0) {
+                continue;
+            }
+            if (!Concurrency.waitUntil(
+                    () -> leases.listValidLeases().stream()
+                            .allMatch(lease -> lease.getCatalogVersion() >= marked.version()),
+                    SWITCH_TIMEOUT)) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "a coordinator's lease was neither renewed nor expired after " + SWITCH_TIMEOUT.toSeconds()
+                                + " s");
+            }
+            store.updateCatalog(snapshot -> {
+                Optional<CatalogRecord.Builder> changed = change.apply(snapshot);
+                boolean stillSwitching = snapshot.catalog().getSwitchId() == switchId;
+                applied.set(changed.isEmpty() || stillSwitching);
+                return stillSwitching
+                        ? List.of(snapshot.createUpdate(
+                                changed.orElseGet(snapshot.catalog()::toBuilder).clearSwitchId()))
+                        : List.of();
+            });
+        }
+    }
+
+    /**
+     * Replaces a DROPPING release by a tombstone. Leases are checked before durable pins, because a job holds its
+     * coordinator's pin until it has committed a durable one.
+     */
+    private boolean deleteIfUnpinned(CatalogSnapshot snapshot, ReleaseRecord release) {
+        String hash = release.getManifestHash();
+        if (release.hasManifest()
+                && leases.listValidLeases().stream()
+                        .anyMatch(lease -> lease.getCatalogVersion() < snapshot.version()
+                                || lease.getPinnedHashesList().contains(hash))) {
+            return false;
+        }
+        try {
+            store.updateCatalog(latest -> latest.findByName(release.getName())
+                            .filter(found -> found.getDirectory().equals(release.getDirectory()))
+                            .isEmpty()
+                    ? List.of()
+                    : List.of(
+                            latest.createUpdate(latest.removeRelease(release.getName())),
+                            new MetadataOperation.Delete(
+                                    release.hasManifest()
+                                            ? CatalogStore.getPinsPath(hash)
+                                            : CatalogStore.getLoadPath(release.getDirectory()),
+                                    MetadataOperation.ANY_VERSION),
+                            new MetadataOperation.Create(
+                                    CatalogStore.getTombstonePath(release.getDirectory()), new byte[0])));
+            LOG.info("deleted release {}", release.getName());
+            return true;
+        } catch (CommitConflictException _) {
+            return false;
+        }
+    }
+}

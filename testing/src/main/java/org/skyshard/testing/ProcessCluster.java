@@ -1,0 +1,179 @@
+package org.skyshard.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.cli.Main;
+import org.skyshard.cli.cluster.ClusterLayout;
+import org.skyshard.cli.cluster.LocalCluster;
+import org.skyshard.cli.cluster.LocalNode;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MemberAddress;
+
+/**
+ * A cluster of real processes for tests, on free loopback ports and small enough for two cores. Node IDs are
+ * {@code metadata-N}, {@code coordinator-N} and {@code worker-N}, from 0. Closing it, or the end of the JVM, kills them.
+ */
+public final class ProcessCluster implements AutoCloseable {
+    private static final long WORKER_HEAP_BYTES = 512L << 20;
+    private static final long COORDINATOR_HEAP_BYTES = 768L << 20;
+
+    /** The exit status and output of a {@code skyshard} command. */
+    public record CommandResult(int exitStatus, String output, String errorOutput) {
+        /** Returns the standard output, or fails with the error output if the exit status is not 0. */
+        public String getSuccessfulOutput() {
+            if (exitStatus != 0) {
+                throw new IllegalStateException("the command failed with status " + exitStatus + ": " + errorOutput);
+            }
+            return output;
+        }
+    }
+
+    private final Path directory;
+    private final LocalCluster cluster;
+    private final Thread shutdownHook = new Thread(this::killAllNodes);
+
+    /** Starts a cluster with any layout. */
+    public ProcessCluster(Path directory, ClusterLayout layout) throws IOException {
+        this.directory = directory;
+        cluster = new LocalCluster(directory, layout);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        restartNodes();
+    }
+
+    /** Starts a cluster whose JVMs use only the fast-starting compiler; {@code settings} apply to all nodes. */
+    public static ProcessCluster startCluster(
+            Path directory, int metadataCount, int coordinatorCount, int workerCount, Map<String, String> settings)
+            throws IOException {
+        return new ProcessCluster(
+                directory,
+                new ClusterLayout(
+                        ClusterLayout.FORMAT_VERSION,
+                        MemberAddress.allocateLocalAddresses(metadataCount),
+                        coordinatorCount,
+                        workerCount,
+                        Ports.findFreeRange(coordinatorCount),
+                        2,
+                        WORKER_HEAP_BYTES,
+                        COORDINATOR_HEAP_BYTES,
+                        settings,
+                        List.of("-XX:TieredStopAtLevel=1")));
+    }
+
+    /** Runs the {@code skyshard} command in a new process. */
+    public static CommandResult runCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx1g",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        return runProcess(command);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public String getUrl(int coordinatorIndex) {
+        return requireNonNull(cluster.getNode("coordinator-" + coordinatorIndex).getUrl());
+    }
+
+    public String getMetadataAddresses() {
+        return cluster.getLayout().metadataAddresses();
+    }
+
+    public List<String> listNodeIds(NodeRole role) {
+        return cluster.listNodes().stream()
+                .filter(node -> node.role() == role)
+                .map(LocalNode::getId)
+                .toList();
+    }
+
+    /** Returns the node, which gives its data directory, log file and process. */
+    public LocalNode getNode(String nodeId) {
+        return cluster.getNode(nodeId);
+    }
+
+    /** Sends SIGKILL and waits for the processes to end. */
+    public void killNodes(String... nodeIds) {
+        cluster.killNodes(findNodes(nodeIds));
+    }
+
+    /** Sends SIGTERM and waits for the processes to end. */
+    public void stopNodes(String... nodeIds) {
+        cluster.stopNodes(findNodes(nodeIds));
+    }
+
+    public void killAllNodes() {
+        cluster.killNodes(cluster.listNodes());
+    }
+
+    /** Starts the named nodes, or all nodes if none is named, unless they are running; returns when they serve. */
+    public synchronized void restartNodes(String... nodeIds) throws IOException {
+        cluster.startNodes(nodeIds.length == 0 ? cluster.listNodes() : findNodes(nodeIds), _ -> {});
+    }
+
+    public void pauseNode(String nodeId) throws IOException {
+        sendSignal(nodeId, "STOP");
+    }
+
+    public void resumeNode(String nodeId) throws IOException {
+        sendSignal(nodeId, "CONT");
+    }
+
+    /** Kills a node and deletes its data directory. */
+    public void wipeNode(String nodeId) throws IOException {
+        killNodes(nodeId);
+        LocalFileStore.deleteTree(getNode(nodeId).getDataDirectory());
+    }
+
+    @Override
+    public void close() {
+        killAllNodes();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+
+    private List<LocalNode> findNodes(String... nodeIds) {
+        return Arrays.stream(nodeIds).map(cluster::getNode).toList();
+    }
+
+    private void sendSignal(String nodeId, String signal) throws IOException {
+        long pid = getNode(nodeId)
+                .findProcess()
+                .orElseThrow(() -> new IllegalStateException(nodeId + " is down"))
+                .pid();
+        var _ = runProcess(List.of("sh", "-c", "kill -" + signal + " " + pid)).getSuccessfulOutput();
+    }
+
+    private static CommandResult runProcess(List<String> command) throws IOException {
+        Path errorFile = Files.createTempFile("skyshard", ".log");
+        Process process =
+                new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
+        try {
+            process.getOutputStream().close();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            return new CommandResult(process.waitFor(), output, Files.readString(errorFile));
+        } catch (InterruptedException interruption) {
+            throw Concurrency.restoreInterrupt(interruption);
+        } finally {
+            process.destroyForcibly();
+            Files.delete(errorFile);
+        }
+    }
+}
