@@ -1,18 +1,19 @@
 package org.skyshard.executor;
 
+import org.skyshard.executor.fragment.CompiledFragment;
+import org.skyshard.executor.scan.SharedScanExecutor;
 import org.skyshard.plan.Stage;
 
 /** The entry points of the executor. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Fragments {
     private Fragments() {}
 
     /** Returns the fragment of a stage. Nothing is read before {@link Fragment#prepare()}. */
     public static Fragment compile(Stage stage, FragmentContext context) {
-        throw new UnsupportedOperationException("compile");
+        return new CompiledFragment(stage, context);
     }
 
     public static SharedScan createSharedScan() {
-        throw new UnsupportedOperationException("createSharedScan");
+        return new SharedScanExecutor();
     }
 }

@@ -1,6 +1,10 @@
 package org.skyshard.executor.expression;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.Expression;
@@ -9,9 +13,11 @@ import org.skyshard.plan.Expression;
  * Evaluates one expression outside a shared scan, for one thread. It requests only the columns that the expression
  * references, and raises errors only for selected rows. A result is valid until the next call.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ExpressionEvaluator {
+    private final ExpressionGraph graph = new ExpressionGraph(new BufferPool());
     private final Expression expression;
+    private @Nullable RowView valueView;
+    private @Nullable RowView conditionView;
 
     public ExpressionEvaluator(Expression expression) {
         this.expression = expression;
@@ -19,11 +25,21 @@ public final class ExpressionEvaluator {
 
     /** Returns the expression's values, defined at the batch's selected rows. */
     public ColumnVector evaluate(RowBatch batch) {
-        throw new UnsupportedOperationException(expression.toString());
+        if (valueView == null) {
+            Node value = new ExpressionCompiler(graph).compileValue(expression);
+            valueView = new RowView(graph.getConstant(DataType.BOOLEAN, true), List.of(value));
+        }
+        graph.beginBatch(batch);
+        return valueView.getColumn(0, batch.getSelection());
     }
 
     /** Returns the selected rows at which a BOOLEAN expression is TRUE. */
     public Selection filter(RowBatch batch) {
-        throw new UnsupportedOperationException(expression.toString());
+        if (conditionView == null) {
+            conditionView = new RowView(new ExpressionCompiler(graph).compileCondition(expression), List.of());
+        }
+        graph.beginBatch(batch);
+        conditionView.selectRows();
+        return conditionView.getSelection();
     }
 }

@@ -70,6 +70,16 @@ public final class RowSelection implements Selection {
         return completeBitmap(wordCount);
     }
 
+    /** Selects the rows of {@code source} and those set in {@code mask}. The source may be this object. */
+    public RowSelection setUnion(Selection source, long[] mask, int batchRowCount) {
+        long[] words = source.getBitmap();
+        int wordCount = reserveBitmap(batchRowCount);
+        for (int word = 0; word < wordCount; word++) {
+            bitmap[word] = words[word] | mask[word];
+        }
+        return completeBitmap(wordCount);
+    }
+
     @Override
     public int getCount() {
         return count;

@@ -1,0 +1,161 @@
+package org.skyshard.executor.expression;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.kernel.Comparison;
+import org.skyshard.executor.kernel.PredicateKernels;
+import org.skyshard.plan.Function;
+
+/**
+ * Builds comparisons as conditions. A comparison of a number with a constant becomes a test against a closed range, in
+ * the narrowest type that gives the same answer: a REAL column is compared as floats, 16 to an instruction.
+ */
+final class Comparisons {
+    private Comparisons() {}
+
+    record FloatingRange(double minimum, double maximum) {}
+
+    /** Wraps around if {@code minimum > maximum}. */
+    private record IntegerRange(int mask, long minimum, long maximum) {}
+
+    /** The operands have one type. */
+    static Node create(Comparison comparison, Node left, Node right) {
+        if (left instanceof ConstantNode && !(right instanceof ConstantNode)) {
+            return create(comparison.getConverse(), right, left);
+        }
+        if (right instanceof ConstantNode constant) {
+            switch (constant.value) {
+                case null -> {
+                    return createFalse(left);
+                }
+                case Float _, Double _ -> {
+                    return compareFloating(comparison, left, ((Number) constant.value).doubleValue());
+                }
+                case Integer _, Long _ -> {
+                    return compareInteger(comparison, left, ((Number) constant.value).longValue());
+                }
+                default -> {}
+            }
+        }
+        boolean swaps = comparison == Comparison.GREATER || comparison == Comparison.GREATER_OR_EQUAL;
+        Comparison operator = swaps ? comparison.getConverse() : comparison;
+        Node first = Conversions.widen(swaps ? right : left);
+        Node second = Conversions.widen(swaps ? left : right);
+        return left.graph.applyOperation(
+                operator, PredicateKernels.createComparison(operator, first.type), first, second);
+    }
+
+    /** Replaces conjuncts that test one floating-point value against ranges by one test. */
+    static Collection<Node> mergeRanges(Collection<Node> conjuncts) {
+        Map<Object, Node> merged = new LinkedHashMap<>();
+        for (Node conjunct : conjuncts) {
+            if (conjunct.signature instanceof FloatingRange) {
+                merged.merge(List.of(conjunct.arguments[0]), conjunct, Comparisons::intersectRanges);
+            } else {
+                merged.put(conjunct, conjunct);
+            }
+        }
+        return merged.values();
+    }
+
+    private static Node intersectRanges(Node first, Node second) {
+        FloatingRange left = (FloatingRange) first.signature;
+        FloatingRange right = (FloatingRange) second.signature;
+        return applyFloatingRange(
+                first.arguments[0],
+                Math.max(left.minimum(), right.minimum()),
+                Math.min(left.maximum(), right.maximum()));
+    }
+
+    private static Node compareFloating(Comparison comparison, Node value, double constant) {
+        double infinity = Double.POSITIVE_INFINITY;
+        return switch (comparison) {
+            case EQUAL -> createFloatingRange(value, constant, constant);
+            case NOT_EQUAL ->
+                Conditions.createOr(
+                        value.graph,
+                        List.of(
+                                compareFloating(Comparison.LESS, value, constant),
+                                compareFloating(Comparison.GREATER, value, constant)));
+            case LESS ->
+                constant == -infinity
+                        ? createFalse(value)
+                        : createFloatingRange(value, -infinity, Math.nextDown(constant));
+            case LESS_OR_EQUAL -> createFloatingRange(value, -infinity, constant);
+            case GREATER ->
+                constant == infinity ? createFalse(value) : createFloatingRange(value, Math.nextUp(constant), infinity);
+            case GREATER_OR_EQUAL -> createFloatingRange(value, constant, infinity);
+        };
+    }
+
+    private static Node createFloatingRange(Node value, double minimum, double maximum) {
+        Node source = Conversions.removeWidening(value);
+        if (Conversions.isInt(source.type)) {
+            return createIntegerRange(source, (long) Math.ceil(minimum), (long) Math.floor(maximum));
+        }
+        if (source.type == DataType.DOUBLE) {
+            return applyFloatingRange(source, minimum, maximum);
+        }
+        float low = (float) minimum;
+        float high = (float) maximum;
+        return applyFloatingRange(
+                source, low < minimum ? Math.nextUp(low) : low, high > maximum ? Math.nextDown(high) : high);
+    }
+
+    private static Node applyFloatingRange(Node value, double minimum, double maximum) {
+        return value.graph.applyOperation(
+                new FloatingRange(minimum, maximum), PredicateKernels.createFloatingRange(minimum, maximum), value);
+    }
+
+    private static Node compareInteger(Comparison comparison, Node value, long constant) {
+        return switch (comparison) {
+            case EQUAL -> createIntegerRange(value, constant, constant);
+            case NOT_EQUAL -> createIntegerRange(value, constant, constant, true);
+            case LESS -> createIntegerRange(value, constant, Long.MAX_VALUE, true);
+            case LESS_OR_EQUAL -> createIntegerRange(value, Long.MIN_VALUE, constant);
+            case GREATER -> createIntegerRange(value, Long.MIN_VALUE, constant, true);
+            case GREATER_OR_EQUAL -> createIntegerRange(value, constant, Long.MAX_VALUE);
+        };
+    }
+
+    private static Node createIntegerRange(Node value, long minimum, long maximum) {
+        return createIntegerRange(value, minimum, maximum, false);
+    }
+
+    /** Tests for a value inside the range or, if {@code negated}, for one outside it. */
+    private static Node createIntegerRange(Node value, long minimum, long maximum, boolean negated) {
+        Node source = Conversions.removeWidening(value);
+        int mask = -1;
+        if (source.signature == Function.BIT_AND
+                && source.arguments[1] instanceof ConstantNode constant
+                && constant.value instanceof Long bits
+                && bits == bits.intValue()
+                && Conversions.isInt(Conversions.removeWidening(source.arguments[0]).type)) {
+            mask = bits.intValue();
+            source = Conversions.removeWidening(source.arguments[0]);
+        }
+        boolean isInt = Conversions.isInt(source.type);
+        long typeMinimum = isInt ? Integer.MIN_VALUE : Long.MIN_VALUE;
+        long typeMaximum = isInt ? Integer.MAX_VALUE : Long.MAX_VALUE;
+        long low = Math.max(minimum, typeMinimum);
+        long high = Math.min(maximum, typeMaximum);
+        if (low > high || low == typeMinimum && high == typeMaximum) {
+            return (low > high) == negated ? Conditions.createIsNotNull(source) : createFalse(source);
+        }
+        IntegerRange range = negated ? new IntegerRange(mask, high + 1, low - 1) : new IntegerRange(mask, low, high);
+        return source.graph.applyOperation(
+                range, PredicateKernels.createIntegerRange(mask, range.minimum(), range.maximum()), source);
+    }
+
+    /** Returns FALSE, but keeps the errors of the value. */
+    private static Node createFalse(Node value) {
+        if (!value.canFail) {
+            return value.graph.getConstant(DataType.BOOLEAN, false);
+        }
+        Node isPresent = Conditions.createIsNotNull(value);
+        return Conditions.createAnd(value.graph, List.of(isPresent, Conditions.createComplement(isPresent)));
+    }
+}

@@ -1,0 +1,164 @@
+package org.skyshard.executor.expression;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.VectorBuffer;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
+
+/**
+ * One expression of a graph, with its result for the graph's current batch.
+ *
+ * <p>Each request names the rows it needs, and the result is defined at the union of the requests. A node that cannot
+ * fail computes all rows at once when the requests in this batch or the previous one make that cheaper. A node that
+ * can fail never requests more rows of its arguments than were requested of it, so errors arise only at rows that
+ * reach it. An error leaves the node without a result, and so affects no other query.
+ */
+public abstract class Node {
+    /** The time to move one row of one vector into or out of a compact copy. */
+    private static final double MOVE_NANOS = 0.5;
+
+    final ExpressionGraph graph;
+    /** What the node computes from its arguments. Equal signatures with the same arguments give equal values. */
+    final Object signature;
+
+    final DataType type;
+    final Node[] arguments;
+    final VectorBuffer buffer;
+    final boolean canFail;
+    /** An estimate for the whole expression. */
+    final double nanosPerRow;
+    /** The fraction of rows from which computing all rows of the whole expression is cheaper than compacting. */
+    private final double denseFraction;
+    /** The number of references from live nodes and views; see {@link ReleaseSchedule}. */
+    int referenceCount;
+
+    private long batchNumber = -1;
+    private @Nullable ColumnVector result;
+    private boolean complete;
+    private @Nullable RowSelection definedRows;
+    private @Nullable RowSelection unitedRows;
+    private long requestedRowCount;
+    private int availableRowCount;
+    private boolean expectsDenseRequests;
+
+    Node(ExpressionGraph graph, Object signature, DataType type, Node[] arguments, double nanos, boolean canFail) {
+        this.graph = graph;
+        this.signature = signature;
+        this.type = type;
+        this.arguments = arguments;
+        buffer = new VectorBuffer(graph.pool);
+        boolean anyCanFail = canFail;
+        double totalNanos = nanos;
+        double fraction = getDenseFraction(nanos, arguments.length);
+        for (Node argument : arguments) {
+            if (argument.graph == graph) {
+                anyCanFail |= argument.canFail;
+                totalNanos += argument.nanosPerRow;
+                fraction = Math.max(fraction, argument.denseFraction);
+            }
+        }
+        this.canFail = anyCanFail;
+        nanosPerRow = totalNanos;
+        denseFraction = fraction;
+    }
+
+    public final DataType getType() {
+        return type;
+    }
+
+    /**
+     * Computes the result at {@code rows}, which is not empty, and may call {@link #markComplete}.
+     *
+     * @param previous the result so far, defined at {@link #getDefinedRows}, which is a subset of {@code rows}
+     */
+    abstract ColumnVector compute(Selection rows, @Nullable ColumnVector previous);
+
+    /** Returns the values at {@code rows}, a non-empty subset of the rows of the graph's batch. */
+    final ColumnVector evaluate(Selection rows) {
+        if (batchNumber != graph.getBatchNumber()) {
+            beginBatch();
+        }
+        requestedRowCount += rows.getCount();
+        ColumnVector previous = result;
+        if (previous != null && complete) {
+            return previous;
+        }
+        Selection required = rows;
+        if (!canFail && (expectsDenseRequests || requestedRowCount >= denseFraction * availableRowCount)) {
+            required = graph.getAvailableRows();
+        } else if (previous != null) {
+            required = uniteWithDefinedRows(rows);
+            if (required.getCount() == getDefinedRows().getCount()) {
+                return previous;
+            }
+        }
+        result = null;
+        complete = required.getCount() == availableRowCount;
+        ColumnVector values = compute(required, previous);
+        result = values;
+        if (complete) {
+            releasePrivateArguments();
+        } else {
+            getDefinedRows().setBitmap(required.getBitmap(), graph.getRowCount());
+        }
+        return values;
+    }
+
+    /** Returns the TRUE rows of a BOOLEAN node; bits outside {@code rows} are arbitrary. */
+    final long[] evaluateBitmap(Selection rows) {
+        return ((BooleanColumn) evaluate(rows)).values();
+    }
+
+    /** Returns true if the result is defined at every available row of the current batch. */
+    final boolean isComplete() {
+        return complete && result != null && batchNumber == graph.getBatchNumber();
+    }
+
+    final void markComplete() {
+        complete = true;
+    }
+
+    final RowSelection getDefinedRows() {
+        if (definedRows == null) {
+            definedRows = new RowSelection();
+        }
+        return definedRows;
+    }
+
+    /** Discards the result, and lets other nodes reuse its arrays. */
+    void release() {
+        result = null;
+        buffer.release();
+    }
+
+    /** Returns the fraction of rows from which a kernel is faster on all rows than on a compact copy. */
+    static double getDenseFraction(double nanos, int argumentCount) {
+        return nanos / (nanos + MOVE_NANOS * (argumentCount + 1));
+    }
+
+    private void beginBatch() {
+        expectsDenseRequests = requestedRowCount > denseFraction * availableRowCount;
+        batchNumber = graph.getBatchNumber();
+        availableRowCount = graph.getAvailableRows().getCount();
+        requestedRowCount = 0;
+        result = null;
+    }
+
+    private Selection uniteWithDefinedRows(Selection rows) {
+        if (unitedRows == null) {
+            unitedRows = new RowSelection();
+        }
+        return unitedRows.setUnion(rows, getDefinedRows().getBitmap(), graph.getRowCount());
+    }
+
+    private void releasePrivateArguments() {
+        for (Node argument : arguments) {
+            if (argument.referenceCount == 1) {
+                argument.release();
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package org.skyshard.executor.expression;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.executor.operator.RowBatch.Runs;
+
+/** Maps the rows of a child table's current batch to rows of its parent's current batch, for all queries. */
+public final class ParentMapping {
+    final ExpressionGraph parentGraph;
+
+    private int[] runOffsets = new int[1];
+    private int[] runParents = new int[0];
+    private int[] parentRows = new int[0];
+    private int runCount;
+    private int rowCount;
+    private boolean hasParentRows;
+
+    public ParentMapping(ExpressionGraph parentGraph) {
+        this.parentGraph = parentGraph;
+    }
+
+    public ExpressionGraph getParentGraph() {
+        return parentGraph;
+    }
+
+    /**
+     * Describes the batch that holds the children of the chunk's parent rows {@code [firstParent, endParent)}.
+     *
+     * @param parentBatchStart the chunk row at which the parent's current batch starts
+     */
+    public void setChildren(int[] childOffsets, int firstParent, int endParent, int parentBatchStart) {
+        int parentCount = endParent - firstParent;
+        if (runParents.length < parentCount) {
+            runParents = new int[2 * parentCount];
+            runOffsets = new int[2 * parentCount + 1];
+        }
+        int firstRow = childOffsets[firstParent];
+        int count = 0;
+        for (int parent = firstParent; parent < endParent; parent++) {
+            runParents[count] = parent - parentBatchStart;
+            runOffsets[count + 1] = childOffsets[parent + 1] - firstRow;
+            count += childOffsets[parent + 1] > childOffsets[parent] ? 1 : 0;
+        }
+        runCount = count;
+        rowCount = childOffsets[endParent] - firstRow;
+        hasParentRows = false;
+    }
+
+    /** Describes a batch of rows that have no parent. */
+    public void setOrphans(int orphanCount) {
+        runCount = 0;
+        rowCount = orphanCount;
+        hasParentRows = false;
+    }
+
+    /** Returns null for orphans. */
+    public @Nullable Runs getRuns() {
+        return hasParents() ? new Runs(runOffsets, runCount) : null;
+    }
+
+    boolean hasParents() {
+        return runCount > 0;
+    }
+
+    /** Returns each child row's parent row. Requires {@link #hasParents}. */
+    int[] getParentRows() {
+        if (!hasParentRows) {
+            if (parentRows.length < rowCount) {
+                parentRows = new int[2 * rowCount];
+            }
+            for (int run = 0; run < runCount; run++) {
+                Arrays.fill(parentRows, runOffsets[run], runOffsets[run + 1], runParents[run]);
+            }
+            hasParentRows = true;
+        }
+        return parentRows;
+    }
+
+    /** Overwrites {@code childBits} with each child row's bit in {@code parentBits}. */
+    long[] expandBits(long[] parentBits, long[] childBits) {
+        int wordCount = Bitmaps.getWordCount(rowCount);
+        Arrays.fill(childBits, 0, wordCount, 0);
+        // Marks the rows at which the bit changes; a prefix XOR then fills the runs without a branch for each.
+        long previousBit = 0;
+        for (int run = 0; run < runCount; run++) {
+            int parent = runParents[run];
+            long bit = parentBits[parent >>> 6] >>> parent & 1;
+            int row = runOffsets[run];
+            childBits[row >>> 6] |= (bit ^ previousBit) << row;
+            previousBit = bit;
+        }
+        long carry = 0;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = childBits[word];
+            for (int shift = 1; shift < Long.SIZE; shift <<= 1) {
+                bits ^= bits << shift;
+            }
+            bits ^= carry;
+            childBits[word] = bits;
+            carry = bits >> 63;
+        }
+        return childBits;
+    }
+}

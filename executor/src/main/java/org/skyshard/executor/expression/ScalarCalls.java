@@ -1,0 +1,110 @@
+package org.skyshard.executor.expression;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.kernel.Comparison;
+import org.skyshard.executor.kernel.ControlKernels;
+import org.skyshard.executor.kernel.GeometryKernels;
+import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.StringKernels;
+import org.skyshard.plan.Function;
+
+/** Builds the functions whose arguments are all values, as opposed to conditions. */
+final class ScalarCalls {
+    private ScalarCalls() {}
+
+    private record WithPolygon(Function function, List<Object> coordinates) {}
+
+    /** The result has the function's natural type, which may be wider than the type in the plan. */
+    static Node create(Function function, DataType type, Node[] arguments) {
+        ExpressionGraph graph = arguments[0].graph;
+        return switch (function) {
+            case CAST -> Conversions.createCast(arguments[0], type);
+            case COALESCE -> createCoalesce(arguments);
+            case GREATEST, LEAST ->
+                Arrays.stream(widenAll(arguments))
+                        .reduce((left, right) -> createExtreme(function, left, right))
+                        .orElseThrow();
+            case RANDOM -> graph.applyOperation(function, ControlKernels.createRandom(), arguments);
+            case CONCAT,
+                    LOWER,
+                    UPPER,
+                    CHAR_LENGTH,
+                    SUBSTRING,
+                    TRIM,
+                    LEFT_TRIM,
+                    RIGHT_TRIM,
+                    POSITION,
+                    REPLACE,
+                    LIKE,
+                    ILIKE ->
+                graph.applyOperation(function, StringKernels.create(function, arguments.length), widenAll(arguments));
+            case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> createPolygonCall(function, widenAll(arguments));
+            case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
+            case DISTANCE,
+                    POLYGON_AREA,
+                    POLYGONS_INTERSECT,
+                    POLYGON_WITHIN_POLYGON,
+                    GALACTIC_LONGITUDE,
+                    GALACTIC_LATITUDE ->
+                graph.applyOperation(function, GeometryKernels.create(function), widenAll(arguments));
+            default -> Arithmetic.create(function, widenAll(arguments));
+        };
+    }
+
+    private static Node[] widenAll(Node[] arguments) {
+        Node[] widened = new Node[arguments.length];
+        Arrays.setAll(widened, index -> Conversions.widen(arguments[index]));
+        return widened;
+    }
+
+    private static Node createCoalesce(Node[] arguments) {
+        List<Node> branches = new ArrayList<>();
+        for (int index = 0; index < arguments.length - 1; index++) {
+            branches.add(Conditions.createIsNotNull(arguments[index]));
+            branches.add(arguments[index]);
+        }
+        branches.add(arguments[arguments.length - 1]);
+        return Conditions.createCase(branches);
+    }
+
+    /** GREATEST and LEAST ignore NULL. */
+    private static Node createExtreme(Function function, Node left, Node right) {
+        if (left.type == DataType.DOUBLE) {
+            return Arithmetic.create(function, left, right);
+        }
+        Comparison comparison = function == Function.GREATEST ? Comparison.LESS : Comparison.GREATER;
+        Node prefersRight = Conditions.createOr(
+                left.graph,
+                List.of(
+                        Comparisons.create(comparison, left, right),
+                        Conditions.createComplement(Conditions.createIsNotNull(left))));
+        return Conditions.createCase(List.of(prefersRight, right, left));
+    }
+
+    private static Node createHealpixIndex(Node[] arguments) {
+        boolean hasValidOrder = arguments[0] instanceof ConstantNode constant
+                && constant.value instanceof Long order
+                && GeometryKernels.isValidOrder(order);
+        Operation operation = GeometryKernels.create(Function.HEALPIX_INDEX).withCanFail(!hasValidOrder);
+        return arguments[0].graph.applyOperation(Function.HEALPIX_INDEX, operation, arguments);
+    }
+
+    private static Node createPolygonCall(Function function, Node[] arguments) {
+        List<Object> coordinates = new ArrayList<>();
+        for (int index = 2; index < arguments.length; index++) {
+            if (arguments[index] instanceof ConstantNode constant && constant.value != null) {
+                coordinates.add(constant.value);
+            }
+        }
+        ExpressionGraph graph = arguments[0].graph;
+        Operation operation = coordinates.size() == arguments.length - 2
+                ? GeometryKernels.createWithPolygon(function, coordinates.toArray())
+                : null;
+        return operation == null
+                ? graph.applyOperation(function, GeometryKernels.create(function), arguments)
+                : graph.applyOperation(new WithPolygon(function, coordinates), operation, arguments[0], arguments[1]);
+    }
+}

@@ -1,0 +1,99 @@
+package org.skyshard.executor.fragment;
+
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.Fragment;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.OutputSink;
+import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.ParentMapping;
+import org.skyshard.executor.expression.RowView;
+import org.skyshard.executor.join.JoinBuild;
+import org.skyshard.executor.output.OutputPartitioner;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+
+/** A stage with its views and with the join builds that are the same for all its units. */
+public final class CompiledFragment implements Fragment {
+    private final Stage stage;
+    private final FragmentContext context;
+    /** Modified only in prepare, which the caller orders before every instance. */
+    private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
+
+    private volatile @Nullable ViewPlan views;
+
+    public CompiledFragment(Stage stage, FragmentContext context) {
+        this.stage = stage;
+        this.context = context;
+    }
+
+    @Override
+    public void prepare() {
+        views = new ViewPlan(stage, context);
+        if (stage.getKind() != Stage.Kind.SINGLE) {
+            createSharedBuilds(stage.getRoot());
+        }
+    }
+
+    @Override
+    public FragmentInstance createInstance(OutputSink sink) {
+        return new CompiledInstance(this, stage.getRoot(), new OutputPartitioner(stage, context, sink), true);
+    }
+
+    @Override
+    public void close() {
+        sharedBuilds.values().forEach(JoinBuild::close);
+    }
+
+    /** Compiles the view of a pipeline that reads a slice into the graph of its table. */
+    public RowView compileView(PlanNode view, ExpressionGraph graph, @Nullable ParentMapping parentMapping) {
+        return new ViewCompiler(getViews(), graph, parentMapping).compileView(view);
+    }
+
+    public FragmentContext getContext() {
+        return context;
+    }
+
+    String getSliceTable() {
+        return stage.getSliceTable();
+    }
+
+    ViewPlan getViews() {
+        return Objects.requireNonNull(views, "the fragment is not prepared");
+    }
+
+    @Nullable
+    JoinBuild findSharedBuild(PlanNode join) {
+        return sharedBuilds.get(join);
+    }
+
+    private void createSharedBuilds(PlanNode node) {
+        boolean sharesBuild = (node.hasJoin() || node.hasNeighborJoin())
+                && getViews().findJoin(node) == null
+                && isSameForAllUnits(node.getInputs(1));
+        if (!sharesBuild) {
+            node.getInputsList().forEach(this::createSharedBuilds);
+            return;
+        }
+        createSharedBuilds(node.getInputs(0));
+        if (!sharedBuilds.containsKey(node)) {
+            JoinBuild build = JoinBuild.create(node, context);
+            sharedBuilds.put(node, build);
+            try (FragmentInstance instance = new CompiledInstance(this, node.getInputs(1), build, false)) {
+                instance.executeUnit(0);
+            }
+        }
+    }
+
+    private boolean isSameForAllUnits(PlanNode node) {
+        if (node.hasStageInput()) {
+            return context.isGatherOutput(node.getStageInput().getStage());
+        }
+        return !ViewPlan.isScan(node, Scan.Source.SLICE)
+                && !ViewPlan.isScan(node, Scan.Source.CHUNK_WITH_OVERLAP)
+                && node.getInputsList().stream().allMatch(this::isSameForAllUnits);
+    }
+}

@@ -1,0 +1,101 @@
+package org.skyshard.executor.fragment;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.join.JoinBuild;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.plan.PlanNode;
+
+/** The pipelines of a plan tree. All instances of a fragment list their pipelines in the same order. */
+public final class CompiledInstance implements FragmentInstance {
+    private final CompiledFragment fragment;
+    private final List<Pipeline> pipelines;
+    private final List<Operator> operators;
+    private final List<JoinBuild> unitBuilds;
+    private @Nullable ChunkData currentChunk;
+    private @Nullable SkyshardException failure;
+    private long executionNanos;
+
+    /** @param ownsOutput whether closing the instance closes {@code output} */
+    CompiledInstance(CompiledFragment fragment, PlanNode root, Operator output, boolean ownsOutput) {
+        this.fragment = fragment;
+        PipelineBuilder builder = new PipelineBuilder(fragment, () -> Objects.requireNonNull(currentChunk, "chunk"));
+        builder.addRoot(root, output);
+        pipelines = builder.pipelines;
+        operators = builder.operators;
+        unitBuilds = builder.unitBuilds;
+        if (ownsOutput) {
+            operators.add(output);
+        }
+    }
+
+    @Override
+    public void executeUnit(int unit) {
+        for (Pipeline pipeline : pipelines) {
+            runPipeline(pipeline, unit);
+        }
+        endUnit();
+    }
+
+    @Override
+    public void flush() {
+        if (failure != null) {
+            throw failure;
+        }
+        for (Pipeline pipeline : pipelines) {
+            pipeline.head().flush();
+        }
+    }
+
+    @Override
+    public @Nullable SkyshardException getFailure() {
+        return failure;
+    }
+
+    @Override
+    public long getExecutionNanos() {
+        return executionNanos;
+    }
+
+    @Override
+    public void close() {
+        operators.forEach(Operator::close);
+    }
+
+    public CompiledFragment getFragment() {
+        return fragment;
+    }
+
+    public List<Pipeline> getPipelines() {
+        return pipelines;
+    }
+
+    /** Runs a pipeline that does not read a slice. */
+    public void runPipeline(Pipeline pipeline, int unit) {
+        PipelineSources.runPipeline(pipeline, fragment.getContext(), unit);
+    }
+
+    public void beginSlice(ChunkData chunk) {
+        currentChunk = chunk;
+    }
+
+    /** Releases what belongs to the current unit or slice. */
+    public void endUnit() {
+        currentChunk = null;
+        unitBuilds.forEach(JoinBuild::reset);
+    }
+
+    public void recordFailure(Throwable cause) {
+        if (failure == null) {
+            failure = SkyshardException.classify(cause);
+        }
+    }
+
+    public void addExecutionNanos(long nanos) {
+        executionNanos += nanos;
+    }
+}

@@ -1,0 +1,78 @@
+package org.skyshard.executor.fragment;
+
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.expression.Literals;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Values;
+
+/** Runs the pipelines whose source is not a slice. */
+final class PipelineSources {
+    private PipelineSources() {}
+
+    /** Pushes the source's rows for the unit until the operators are satisfied, and ends the unit. */
+    static void runPipeline(Pipeline pipeline, FragmentContext context, int unit) {
+        PlanNode source = pipeline.source();
+        Operator head = pipeline.head();
+        if (source.hasScan()) {
+            pushTable(source.getScan(), context, head);
+        } else {
+            try (BatchSource batches = openBatches(source, context, unit)) {
+                pushBatches(batches, context, head);
+            }
+        }
+        head.finishUnit();
+    }
+
+    private static void pushTable(Scan scan, FragmentContext context, Operator head) {
+        if (scan.getSource() != Scan.Source.REPLICATED && scan.getSource() != Scan.Source.ATTACHED) {
+            throw new IllegalArgumentException("a " + scan.getSource() + " scan of " + scan.getTable()
+                    + " is invalid at this position of the plan");
+        }
+        TableRowBatch batch = new TableRowBatch(context.getTable(scan.getTable()), TableSchema.NO_COLUMN);
+        int rowCount = batch.getTableRowCount();
+        for (int firstRow = 0; firstRow < rowCount && !head.isSatisfied(); firstRow += Batch.TARGET_ROW_COUNT) {
+            context.checkCancelled();
+            batch.setRange(firstRow, Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow), null);
+            head.consume(batch);
+        }
+    }
+
+    private static void pushBatches(BatchSource batches, FragmentContext context, Operator head) {
+        while (!head.isSatisfied()) {
+            context.checkCancelled();
+            Batch batch = batches.readBatch();
+            if (batch == null) {
+                return;
+            }
+            if (batch.rowCount() > 0) {
+                head.consume(new PlainRowBatch(batch));
+            }
+        }
+    }
+
+    private static BatchSource openBatches(PlanNode source, FragmentContext context, int unit) {
+        if (source.hasStageInput()) {
+            int stageId = source.getStageInput().getStage();
+            return context.openInput(stageId, context.isGatherOutput(stageId) ? 0 : unit);
+        }
+        List<DataType> types = PlanTypes.getOutputTypes(source);
+        BatchBuilder builder = new BatchBuilder(types);
+        for (Values.Row row : source.getValues().getRowsList()) {
+            for (int column = 0; column < types.size(); column++) {
+                builder.getColumn(column).appendObject(Literals.toObject(row.getValues(column), types.get(column)));
+            }
+            builder.commitRows(1);
+        }
+        return BatchSource.of(List.of(builder.build()));
+    }
+}

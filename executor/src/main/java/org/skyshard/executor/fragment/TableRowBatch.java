@@ -1,0 +1,90 @@
+package org.skyshard.executor.fragment;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
+
+/**
+ * A movable range of a table's rows, as the input of an expression graph. Column indexes are the table's. A column is
+ * opened when first requested, and decoded on every request.
+ */
+public final class TableRowBatch implements RowBatch {
+    private final TableData table;
+    private final int idColumn;
+    private final RowSelection allRows = new RowSelection();
+    private @Nullable ColumnReader[] readers = new ColumnReader[0];
+    private int firstRow;
+    private @Nullable Runs idRuns;
+    private @Nullable RuntimeException failure;
+    private long decodeNanos;
+
+    public TableRowBatch(TableData table, int idColumn) {
+        this.table = table;
+        this.idColumn = idColumn;
+    }
+
+    /** @param runs the runs of the ID column, if known */
+    public void setRange(int rangeFirstRow, int rowCount, @Nullable Runs runs) {
+        firstRow = rangeFirstRow;
+        allRows.setAll(rowCount);
+        idRuns = runs;
+    }
+
+    public int getTableRowCount() {
+        return table.getRowCount();
+    }
+
+    /** Returns the exception that reading a column threw, if any. */
+    public @Nullable RuntimeException getFailure() {
+        return failure;
+    }
+
+    public long getDecodeNanos() {
+        return decodeNanos;
+    }
+
+    @Override
+    public int getRowCount() {
+        return allRows.getCount();
+    }
+
+    @Override
+    public Selection getSelection() {
+        return allRows;
+    }
+
+    @Override
+    public ColumnVector getColumn(int index) {
+        long startNanos = System.nanoTime();
+        try {
+            return getReader(index).read(firstRow, getRowCount());
+        } catch (RuntimeException exception) {
+            failure = exception;
+            throw exception;
+        } finally {
+            decodeNanos += System.nanoTime() - startNanos;
+        }
+    }
+
+    @Override
+    public @Nullable Runs getRuns(int index) {
+        return index == idColumn ? idRuns : null;
+    }
+
+    private ColumnReader getReader(int index) {
+        if (index >= readers.length) {
+            readers = Arrays.copyOf(readers, 2 * index + 1);
+        }
+        ColumnReader reader = readers[index];
+        if (reader == null) {
+            reader = table.openColumn(index);
+            readers[index] = reader;
+        }
+        return reader;
+    }
+}

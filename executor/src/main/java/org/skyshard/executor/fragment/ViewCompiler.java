@@ -1,0 +1,137 @@
+package org.skyshard.executor.fragment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.expression.Conditions;
+import org.skyshard.executor.expression.Conversions;
+import org.skyshard.executor.expression.ExpressionCompiler;
+import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.Node;
+import org.skyshard.executor.expression.ParentMapping;
+import org.skyshard.executor.expression.RowView;
+import org.skyshard.executor.kernel.Kernel;
+import org.skyshard.executor.kernel.Operation;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+
+/** Compiles a view (see {@link ViewPlan}) into one condition and a list of columns over the rows of its source. */
+final class ViewCompiler {
+    private final ViewPlan plan;
+    private final ExpressionGraph graph;
+    private final @Nullable ParentMapping parentMapping;
+
+    /** @param parentMapping present if the graph's rows are a child table's */
+    ViewCompiler(ViewPlan plan, ExpressionGraph graph, @Nullable ParentMapping parentMapping) {
+        this.plan = plan;
+        this.graph = graph;
+        this.parentMapping = parentMapping;
+    }
+
+    /** The graph's input has the table's columns if the source is a scan, and otherwise the source's output. */
+    RowView compileView(PlanNode view) {
+        List<Node> conjuncts = new ArrayList<>();
+        List<Node> columns = compileNode(view, getInputNodes(plan.findSource(view), graph), conjuncts);
+        return new RowView(Conditions.createAnd(graph, conjuncts), columns);
+    }
+
+    private static List<Node> getInputNodes(PlanNode source, ExpressionGraph inputGraph) {
+        List<Node> columns = new ArrayList<>(source.getOutputTypesCount());
+        for (int column = 0; column < source.getOutputTypesCount(); column++) {
+            columns.add(inputGraph.getInputNode(
+                    source.hasScan() ? source.getScan().getColumns(column) : column,
+                    PlanTypes.toDataType(source.getOutputTypes(column))));
+        }
+        return columns;
+    }
+
+    /** Returns the node's columns, and adds the conditions for its rows to {@code conjuncts}. */
+    private List<Node> compileNode(PlanNode node, List<Node> sourceColumns, List<Node> conjuncts) {
+        ViewJoin join = plan.findJoin(node);
+        if (join == null && !node.hasFilter() && !node.hasProject()) {
+            return sourceColumns;
+        }
+        List<Node> inputs = compileNode(node.getInputs(0), sourceColumns, conjuncts);
+        if (join != null) {
+            return compileJoin(node, join, inputs, conjuncts);
+        }
+        ExpressionCompiler compiler = new ExpressionCompiler(graph, inputs);
+        if (node.hasFilter()) {
+            conjuncts.add(compiler.compileCondition(node.getFilter().getCondition()));
+            return inputs;
+        }
+        List<Node> columns = new ArrayList<>(node.getOutputTypesCount());
+        for (Expression expression : node.getProject().getExpressionsList()) {
+            columns.add(compiler.compileValue(expression));
+        }
+        return columns;
+    }
+
+    private List<Node> compileJoin(PlanNode node, ViewJoin view, List<Node> left, List<Node> conjuncts) {
+        Join join = node.getJoin();
+        Node leftKey = left.get(join.getLeftKeys(view.keyIndex()));
+        List<Node> matchConjuncts = new ArrayList<>();
+        PlanNode rightSource = plan.findSource(node.getInputs(1));
+        List<Node> rightSourceColumns = switch (view) {
+            case ViewJoin.Parent _ -> lookUpParent(rightSource, matchConjuncts);
+            case ViewJoin.Dimension dimension -> lookUpDimension(dimension, rightSource, leftKey, matchConjuncts);
+        };
+        List<Node> right = new ArrayList<>(compileNode(node.getInputs(1), rightSourceColumns, matchConjuncts));
+        // The keys are equal in a match, and the left one needs no lookup and has known runs.
+        right.set(join.getRightKeys(view.keyIndex()), leftKey);
+        for (int key = 0; key < join.getLeftKeysCount(); key++) {
+            if (key != view.keyIndex()) {
+                matchConjuncts.add(Conditions.createEquality(
+                        left.get(join.getLeftKeys(key)),
+                        right.get(join.getRightKeys(key)),
+                        ViewPlan.hasEqualNulls(join, key)));
+            }
+        }
+        List<Node> columns = new ArrayList<>(left);
+        columns.addAll(right);
+        if (join.hasCondition()) {
+            matchConjuncts.add(new ExpressionCompiler(graph, columns).compileCondition(join.getCondition()));
+        }
+        Node matches = Conditions.createAnd(graph, matchConjuncts);
+        if (join.getType() != JoinType.LEFT) {
+            conjuncts.add(join.getType() == JoinType.ANTI ? Conditions.createComplement(matches) : matches);
+            return join.getType() == JoinType.INNER ? columns : left;
+        }
+        columns.subList(left.size(), columns.size())
+                .replaceAll(column ->
+                        Conditions.createCase(List.of(matches, column, graph.getConstant(column.getType(), null))));
+        return columns;
+    }
+
+    private List<Node> lookUpParent(PlanNode scan, List<Node> matchConjuncts) {
+        ParentMapping mapping = Objects.requireNonNull(parentMapping, "parentMapping");
+        ExpressionGraph parentGraph = mapping.getParentGraph();
+        matchConjuncts.add(graph.getParentNode(mapping, parentGraph.getConstant(DataType.BOOLEAN, true)));
+        List<Node> columns = getInputNodes(scan, parentGraph);
+        columns.replaceAll(column -> graph.getParentNode(mapping, column));
+        return columns;
+    }
+
+    private List<Node> lookUpDimension(
+            ViewJoin.Dimension dimension, PlanNode scan, Node leftKey, List<Node> matchConjuncts) {
+        Operation rowLookup = dimension.rowLookup();
+        Node rows = graph.applyOperation(rowLookup, rowLookup, Conversions.removeWidening(leftKey));
+        matchConjuncts.add(Conditions.createComplement(
+                Conditions.createEquality(rows, graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW), false)));
+        List<Node> columns = new ArrayList<>();
+        for (ColumnVector column : dimension.columns()) {
+            DataType type = PlanTypes.toDataType(scan.getOutputTypes(columns.size()));
+            Kernel kernel = (arguments, rowCount, output) ->
+                    output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
+            columns.add(graph.applyOperation(column, new Operation(kernel, type, Operation.SCALAR_NANOS), rows));
+        }
+        return columns;
+    }
+}

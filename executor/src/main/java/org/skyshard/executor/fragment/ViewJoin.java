@@ -1,0 +1,25 @@
+package org.skyshard.executor.fragment;
+
+import java.util.List;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.Operation;
+
+/**
+ * A join that finds at most one right row for each left row, and so is a set of expressions over the left rows instead
+ * of an operator.
+ */
+sealed interface ViewJoin {
+    /** Returns the index, among the join's key pairs, of the pair that finds the right row. */
+    int keyIndex();
+
+    /** Joins a child table's slice to its parent's on the parent ID. */
+    record Parent(int keyIndex) implements ViewJoin {}
+
+    /**
+     * Joins to a replicated table on a unique integer key.
+     *
+     * @param rowLookup maps a key to its row
+     * @param columns all rows of each column of the right input's scan
+     */
+    record Dimension(int keyIndex, Operation rowLookup, List<ColumnVector> columns) implements ViewJoin {}
+}

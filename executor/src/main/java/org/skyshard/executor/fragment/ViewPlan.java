@@ -1,0 +1,156 @@
+package org.skyshard.executor.fragment;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.kernel.Operation;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.ValueType;
+
+/**
+ * Identifies the views of a stage. A view is a chain of Filter, Project and {@link ViewJoin} nodes: its rows are a subset
+ * of the rows of the node beneath it, its source. Immutable once constructed.
+ */
+final class ViewPlan {
+    private static final int NO_COLUMN = -1;
+
+    private final String sliceTable;
+    private final FragmentContext context;
+    private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
+
+    /** Reads the replicated tables that views use. */
+    ViewPlan(Stage stage, FragmentContext context) {
+        sliceTable = stage.getSliceTable();
+        this.context = context;
+        analyzeTree(stage.getRoot());
+    }
+
+    /** Returns the source of the longest view that ends at the node; the node itself if there is no such view. */
+    PlanNode findSource(PlanNode node) {
+        PlanNode source = node;
+        while (source.hasFilter() || source.hasProject() || joins.containsKey(source)) {
+            source = source.getInputs(0);
+        }
+        return source;
+    }
+
+    @Nullable
+    ViewJoin findJoin(PlanNode node) {
+        return joins.get(node);
+    }
+
+    static boolean isScan(PlanNode node, Scan.Source source) {
+        return node.hasScan() && node.getScan().getSource() == source;
+    }
+
+    private void analyzeTree(PlanNode node) {
+        for (PlanNode input : node.getInputsList()) {
+            analyzeTree(input);
+        }
+        Join join = node.getJoin();
+        if (!node.hasJoin() || join.getType() == JoinType.RIGHT || join.getType() == JoinType.FULL) {
+            return;
+        }
+        for (int key = 0; key < join.getLeftKeysCount() && !joins.containsKey(node); key++) {
+            ViewJoin view = isParentKey(node, key) ? new ViewJoin.Parent(key) : findDimension(node, key);
+            if (view != null) {
+                joins.put(node, view);
+            }
+        }
+    }
+
+    static boolean hasEqualNulls(Join join, int key) {
+        return key < join.getNullsEqualCount() && join.getNullsEqual(key);
+    }
+
+    /** Whether NULL matches NULL is irrelevant, because a parent's ID is never NULL. */
+    private boolean isParentKey(PlanNode node, int key) {
+        PlanNode left = node.getInputs(0);
+        PlanNode right = node.getInputs(1);
+        return isSliceId(left, node.getJoin().getLeftKeys(key))
+                && isSliceId(right, node.getJoin().getRightKeys(key))
+                && !findSource(left).getScan().getTable().equals(sliceTable)
+                && findSource(right).getScan().getTable().equals(sliceTable);
+    }
+
+    private boolean isSliceId(PlanNode view, int column) {
+        PlanNode source = findSource(view);
+        int sourceColumn = traceColumn(view, column);
+        return isScan(source, Scan.Source.SLICE)
+                && sourceColumn != NO_COLUMN
+                && source.getScan().getColumns(sourceColumn)
+                        == context.getIdColumn(source.getScan().getTable());
+    }
+
+    private @Nullable ViewJoin findDimension(PlanNode node, int key) {
+        PlanNode source = findSource(node.getInputs(1));
+        int keyColumn = traceColumn(node.getInputs(1), node.getJoin().getRightKeys(key));
+        if (!isScan(source, Scan.Source.REPLICATED)
+                || keyColumn == NO_COLUMN
+                || !isInteger(source.getOutputTypes(keyColumn))
+                || hasEqualNulls(node.getJoin(), key)) {
+            return null;
+        }
+        Scan scan = source.getScan();
+        TableData data = context.getTable(scan.getTable());
+        if (data.getRowCount() > DimensionTable.MAXIMUM_ROW_COUNT) {
+            return null;
+        }
+        DimensionTable table = DimensionTable.getInstance(data);
+        List<DataType> types = PlanTypes.getOutputTypes(source);
+        Optional<Operation> rowLookup = table.loadIndex(data, scan.getColumns(keyColumn), types.get(keyColumn));
+        if (rowLookup.isEmpty()) {
+            return null;
+        }
+        List<ColumnVector> columns = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
+        }
+        return new ViewJoin.Dimension(key, rowLookup.get(), columns);
+    }
+
+    /** Returns the column of the view's source that a column of the view always equals, or NO_COLUMN. */
+    private int traceColumn(PlanNode node, int column) {
+        if (node.hasProject()) {
+            Expression expression = node.getProject().getExpressions(column);
+            if (expression.getCall().getFunction() == Function.CAST
+                    && isInteger(expression.getType())
+                    && isInteger(expression.getCall().getArguments(0).getType())
+                    && expression.getTypeValue()
+                            >= expression.getCall().getArguments(0).getTypeValue()) {
+                expression = expression.getCall().getArguments(0);
+            }
+            return expression.hasColumn() ? traceColumn(node.getInputs(0), expression.getColumn()) : NO_COLUMN;
+        }
+        ViewJoin view = joins.get(node);
+        if (view == null) {
+            return node.hasFilter() ? traceColumn(node.getInputs(0), column) : column;
+        }
+        PlanNode left = node.getInputs(0);
+        if (column < left.getOutputTypesCount()) {
+            return traceColumn(left, column);
+        }
+        Join join = node.getJoin();
+        boolean isRightKey = column - left.getOutputTypesCount() == join.getRightKeys(view.keyIndex());
+        return isRightKey && join.getType() == JoinType.INNER
+                ? traceColumn(left, join.getLeftKeys(view.keyIndex()))
+                : NO_COLUMN;
+    }
+
+    private static boolean isInteger(ValueType type) {
+        return type == ValueType.SMALLINT || type == ValueType.INTEGER || type == ValueType.BIGINT;
+    }
+}

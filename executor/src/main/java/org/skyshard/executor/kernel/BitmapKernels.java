@@ -1,0 +1,217 @@
+package org.skyshard.executor.kernel;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** SIMD loops that test each of {@code rowCount} values and overwrite a bitmap with the outcomes. NaN passes no test. */
+final class BitmapKernels {
+    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+    private BitmapKernels() {}
+
+    static void testRange(float[] values, float minimum, float maximum, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += FLOATS.length()) {
+                int row = (word << 6) + lane;
+                FloatVector vector = FloatVector.fromArray(FLOATS, values, row);
+                bits |= vector.compare(VectorOperators.GE, minimum)
+                                .and(vector.compare(VectorOperators.LE, maximum))
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    static void testRange(double[] values, double minimum, double maximum, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
+                int row = (word << 6) + lane;
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, row);
+                bits |= vector.compare(VectorOperators.GE, minimum)
+                                .and(vector.compare(VectorOperators.LE, maximum))
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    /** Tests {@code (value & mask) - minimum <= width}, without sign. */
+    static void testRange(int[] values, int mask, int minimum, int width, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                int row = (word << 6) + lane;
+                bits |= IntVector.fromArray(INTS, values, row)
+                                .and(mask)
+                                .sub(minimum)
+                                .compare(VectorOperators.ULE, width)
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (Integer.compareUnsigned((values[row] & mask) - minimum, width) <= 0 ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    /** Tests {@code value - minimum <= width}, without sign. */
+    static void testRange(long[] values, long minimum, long width, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                int row = (word << 6) + lane;
+                bits |= LongVector.fromArray(LONGS, values, row)
+                                .sub(minimum)
+                                .compare(VectorOperators.ULE, width)
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (Long.compareUnsigned(values[row] - minimum, width) <= 0 ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    static void testLess(double[] left, double[] right, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
+                int row = (word << 6) + lane;
+                bits |= DoubleVector.fromArray(DOUBLES, left, row)
+                                .compare(VectorOperators.LT, DoubleVector.fromArray(DOUBLES, right, row))
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (left[row] < right[row] ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    static void testLessOrEqual(double[] left, double[] right, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
+                int row = (word << 6) + lane;
+                bits |= DoubleVector.fromArray(DOUBLES, left, row)
+                                .compare(VectorOperators.LE, DoubleVector.fromArray(DOUBLES, right, row))
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (left[row] <= right[row] ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    static void testLess(long[] left, long[] right, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                int row = (word << 6) + lane;
+                bits |= LongVector.fromArray(LONGS, left, row)
+                                .compare(VectorOperators.LT, LongVector.fromArray(LONGS, right, row))
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= (left[row] < right[row] ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    /** Tests bit {@code code + 1} of {@code table}. */
+    static void lookUpSmallTable(int table, int[] codes, int rowCount, long[] bitmap) {
+        int wordCount = rowCount >>> 6;
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                int row = (word << 6) + lane;
+                bits |= IntVector.broadcast(INTS, Integer.rotateRight(table, 1))
+                                .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, codes, row))
+                                .and(1)
+                                .compare(VectorOperators.NE, 0)
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
+        }
+        if ((rowCount & 63) != 0) {
+            long bits = 0;
+            for (int row = wordCount << 6; row < rowCount; row++) {
+                bits |= ((table >>> codes[row] + 1 & 1) != 0 ? 1L : 0L) << row;
+            }
+            bitmap[wordCount] = bits;
+        }
+    }
+
+    /** Tests bit {@code code + 1} of {@code table}. */
+    static void lookUpTable(long[] table, int[] codes, int rowCount, long[] bitmap) {
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            long bits = 0;
+            int endRow = Math.min(rowCount, firstRow + Long.SIZE);
+            for (int row = firstRow; row < endRow; row++) {
+                int index = codes[row] + 1;
+                bits |= (table[index >>> 6] >>> index & 1) << row;
+            }
+            bitmap[firstRow >>> 6] = bits;
+        }
+    }
+}

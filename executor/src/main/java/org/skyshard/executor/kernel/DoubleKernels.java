@@ -1,0 +1,240 @@
+package org.skyshard.executor.kernel;
+
+import static org.skyshard.executor.kernel.Operation.CALL_NANOS;
+import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
+import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
+
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.plan.Function;
+
+/**
+ * Functions of DOUBLE values. NaN is NULL, so IEEE arithmetic propagates NULL and reports domain errors by itself.
+ * Each cheap function has a loop of its own, which the JIT compiler vectorizes.
+ */
+public final class DoubleKernels {
+    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
+    private DoubleKernels() {}
+
+    @FunctionalInterface
+    private interface UnaryLoop {
+        void apply(double[] values, int rowCount, double[] results);
+    }
+
+    @FunctionalInterface
+    private interface BinaryLoop {
+        void apply(double[] left, double[] right, int rowCount, double[] results);
+    }
+
+    /** Returns a function of one or two DOUBLE arguments. */
+    public static Operation create(Function function) {
+        return switch (function) {
+            case ADD ->
+                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = left[row] + right[row];
+                    }
+                });
+            case SUBTRACT ->
+                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = left[row] - right[row];
+                    }
+                });
+            case MULTIPLY ->
+                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = left[row] * right[row];
+                    }
+                });
+            case DIVIDE -> createBinary(2 * SIMD_NANOS, DoubleKernels::divide);
+            case NEGATE ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = -values[row];
+                    }
+                });
+            case ABS ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = Math.abs(values[row]);
+                    }
+                });
+            case SIGN ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = Math.signum(values[row]) + 0.0;
+                    }
+                });
+            case FLOOR ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = Math.floor(values[row]);
+                    }
+                });
+            case CEILING ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = Math.ceil(values[row]);
+                    }
+                });
+            case SQRT ->
+                createUnary(4 * SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = Math.sqrt(values[row]);
+                    }
+                });
+            case LN -> createUnary(SCALAR_NANOS, Logarithm.NATURAL::compute);
+            case LOG10 -> createUnary(SCALAR_NANOS, Logarithm.DECIMAL::compute);
+            case EXP -> createCall(StrictMath::exp);
+            case SIN -> createCall(StrictMath::sin);
+            case COS -> createCall(StrictMath::cos);
+            case TAN -> createCall(StrictMath::tan);
+            case COT -> createCall(value -> value == 0 ? Double.NaN : 1 / StrictMath.tan(value));
+            case ASIN -> createCall(StrictMath::asin);
+            case ACOS -> createCall(StrictMath::acos);
+            case ATAN -> createCall(StrictMath::atan);
+            case ATAN2 -> createBinaryCall(CALL_NANOS, StrictMath::atan2);
+            case MOD -> createBinaryCall(CALL_NANOS, (left, right) -> left % right);
+            case POWER -> createBinaryCall(CALL_NANOS, DoubleKernels::computePower);
+            case GREATEST ->
+                createBinaryCall(SCALAR_NANOS, (left, right) -> left >= right || Double.isNaN(right) ? left : right);
+            case LEAST ->
+                createBinaryCall(SCALAR_NANOS, (left, right) -> left <= right || Double.isNaN(right) ? left : right);
+            default -> throw new IllegalArgumentException("function " + function + " does not take DOUBLE arguments");
+        };
+    }
+
+    /** Returns a function of one argument for {@code value OP constant}, or null if there is no such form. */
+    public static @Nullable Operation createWithConstant(Function function, double constant) {
+        return switch (function) {
+            case ADD ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = values[row] + constant;
+                    }
+                });
+            case MULTIPLY ->
+                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        results[row] = values[row] * constant;
+                    }
+                });
+            case DIVIDE ->
+                constant == 0
+                        ? null
+                        : createUnary(2 * SIMD_NANOS, (values, rowCount, results) -> {
+                            for (int row = 0; row < rowCount; row++) {
+                                results[row] = values[row] / constant;
+                            }
+                        });
+            default -> null;
+        };
+    }
+
+    /** Returns {@code constant - value}. */
+    public static Operation createSubtractFrom(double constant) {
+        return createUnary(SIMD_NANOS, (values, rowCount, results) -> {
+            for (int row = 0; row < rowCount; row++) {
+                results[row] = constant - values[row];
+            }
+        });
+    }
+
+    /** Returns ROUND, with ties away from zero, or TRUNCATE, of a DOUBLE and a BIGINT digit count. */
+    public static Operation createRounding(Function function) {
+        double threshold = function == Function.ROUND ? 0.5 : 1;
+        Kernel kernel = (arguments, rowCount, output) -> {
+            double[] values = ((DoubleColumn) arguments[0]).values();
+            LongColumn digitCounts = (LongColumn) arguments[1];
+            double[] results = output.getDoubles(rowCount);
+            long digitCount = 0;
+            double scale = 1;
+            for (int row = 0; row < rowCount; row++) {
+                if (digitCounts.values()[row] != digitCount) {
+                    digitCount = digitCounts.values()[row];
+                    scale = StrictMath.pow(10, Math.abs((double) digitCount));
+                }
+                results[row] =
+                        digitCounts.isNull(row) ? Double.NaN : round(values[row], digitCount < 0, scale, threshold);
+            }
+            return new DoubleColumn(results);
+        };
+        return new Operation(kernel, DataType.DOUBLE, 3 * SCALAR_NANOS);
+    }
+
+    private static double round(double value, boolean divides, double scale, double threshold) {
+        double magnitude = Math.abs(divides ? value / scale : value * scale);
+        double whole = Math.floor(magnitude);
+        double rounded = Math.copySign(whole + Math.floor((magnitude - whole) / threshold), value);
+        double result = divides ? rounded * scale : rounded / scale;
+        if (Double.isFinite(result)) {
+            return result;
+        }
+        return rounded == 0 && divides ? rounded : value;
+    }
+
+    private static double computePower(double base, double exponent) {
+        if (Double.isNaN(base) || Double.isNaN(exponent) || base == 0 && exponent < 0) {
+            return Double.NaN;
+        }
+        return Math.abs(base) == 1 && Double.isInfinite(exponent) ? 1 : StrictMath.pow(base, exponent);
+    }
+
+    private static void divide(double[] left, double[] right, int rowCount, double[] results) {
+        int row = 0;
+        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+            DoubleVector divisor = DoubleVector.fromArray(DOUBLES, right, row);
+            DoubleVector.fromArray(DOUBLES, left, row)
+                    .div(divisor)
+                    .blend(Double.NaN, divisor.compare(VectorOperators.EQ, 0.0))
+                    .intoArray(results, row);
+        }
+        for (; row < rowCount; row++) {
+            results[row] = right[row] == 0 ? Double.NaN : left[row] / right[row];
+        }
+    }
+
+    private static Operation createCall(DoubleUnaryOperator function) {
+        return createUnary(CALL_NANOS, (values, rowCount, results) -> {
+            for (int row = 0; row < rowCount; row++) {
+                results[row] = function.applyAsDouble(values[row]);
+            }
+        });
+    }
+
+    static Operation createBinaryCall(double nanosPerRow, DoubleBinaryOperator function) {
+        return createBinary(nanosPerRow, (left, right, rowCount, results) -> {
+            for (int row = 0; row < rowCount; row++) {
+                results[row] = function.applyAsDouble(left[row], right[row]);
+            }
+        });
+    }
+
+    private static Operation createUnary(double nanosPerRow, UnaryLoop loop) {
+        Kernel kernel = (arguments, rowCount, output) -> {
+            double[] results = output.getDoubles(rowCount);
+            loop.apply(((DoubleColumn) arguments[0]).values(), rowCount, results);
+            return new DoubleColumn(results);
+        };
+        return new Operation(kernel, DataType.DOUBLE, nanosPerRow);
+    }
+
+    private static Operation createBinary(double nanosPerRow, BinaryLoop loop) {
+        Kernel kernel = (arguments, rowCount, output) -> {
+            double[] results = output.getDoubles(rowCount);
+            loop.apply(
+                    ((DoubleColumn) arguments[0]).values(), ((DoubleColumn) arguments[1]).values(), rowCount, results);
+            return new DoubleColumn(results);
+        };
+        return new Operation(kernel, DataType.DOUBLE, nanosPerRow);
+    }
+}

@@ -1,0 +1,36 @@
+package org.skyshard.executor.kernel;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+
+/** Combinations of NULL bitmaps, where an absent bitmap means that no row is NULL. */
+final class Nulls {
+    private Nulls() {}
+
+    static long @Nullable [] unite(long @Nullable [] left, long @Nullable [] right, int rowCount) {
+        if (left == null || right == null) {
+            return left == null ? right : left;
+        }
+        long[] union = Bitmaps.allocate(rowCount);
+        for (int word = 0; word < union.length; word++) {
+            union[word] = left[word] | right[word];
+        }
+        return union;
+    }
+
+    /** Clears the bits of NULL rows in {@code bitmap}. */
+    static void clearRows(long[] bitmap, long @Nullable [] nulls, int rowCount) {
+        if (nulls != null) {
+            for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
+                bitmap[word] &= ~nulls[word];
+            }
+        }
+    }
+
+    /** Sets a row in a bitmap that the caller owns, and allocates the bitmap on first use. */
+    static long[] setRow(long @Nullable [] nulls, int row, int rowCount) {
+        long[] bitmap = nulls == null ? Bitmaps.allocate(rowCount) : nulls;
+        Bitmaps.set(bitmap, row);
+        return bitmap;
+    }
+}

@@ -1,0 +1,103 @@
+package org.skyshard.executor.kernel;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Vectors;
+
+/** The arrays of one result. Each getter returns the same array, with its contents, until a release or a larger size. */
+public final class VectorBuffer {
+    private final BufferPool pool;
+    private double @Nullable [] doubles;
+    private float @Nullable [] floats;
+    private long @Nullable [] longs;
+    private int @Nullable [] ints;
+    private long @Nullable [] bitmap;
+
+    public VectorBuffer(BufferPool pool) {
+        this.pool = pool;
+    }
+
+    public double[] getDoubles(int rowCount) {
+        double[] array = doubles != null ? doubles : pool.doubles.pollLast();
+        if (array == null || array.length < rowCount) {
+            array = new double[BufferPool.getCapacity(rowCount)];
+        }
+        doubles = array;
+        return array;
+    }
+
+    public float[] getFloats(int rowCount) {
+        float[] array = floats != null ? floats : pool.floats.pollLast();
+        if (array == null || array.length < rowCount) {
+            array = new float[BufferPool.getCapacity(rowCount)];
+        }
+        floats = array;
+        return array;
+    }
+
+    public long[] getLongs(int rowCount) {
+        long[] array = longs != null ? longs : pool.longs.pollLast();
+        if (array == null || array.length < rowCount) {
+            array = new long[BufferPool.getCapacity(rowCount)];
+        }
+        longs = array;
+        return array;
+    }
+
+    public int[] getInts(int rowCount) {
+        int[] array = ints != null ? ints : pool.ints.pollLast();
+        if (array == null || array.length < rowCount) {
+            array = new int[BufferPool.getCapacity(rowCount)];
+        }
+        ints = array;
+        return array;
+    }
+
+    public long[] getBitmap(int rowCount) {
+        if (bitmap == null || bitmap.length < Bitmaps.getWordCount(rowCount)) {
+            bitmap = Bitmaps.allocate(BufferPool.getCapacity(rowCount));
+        }
+        return bitmap;
+    }
+
+    /** Returns rows {@code rows[0, count)} of the source, in this buffer's arrays; row -1 gives NULL. */
+    public ColumnVector gatherRows(ColumnVector source, int[] rows, int count) {
+        ColumnVector reusable = switch (source) {
+            case DoubleColumn _ -> new DoubleColumn(getDoubles(count));
+            case FloatColumn _ -> new FloatColumn(getFloats(count));
+            case LongColumn _ -> new LongColumn(getLongs(count), null);
+            case IntColumn _ -> new IntColumn(getInts(count), null);
+            case BytesColumn column -> new BytesColumn(getInts(count), column.dictionary());
+            case BooleanColumn _, DecimalColumn _ -> null;
+        };
+        return Vectors.gather(source, rows, 0, count, reusable);
+    }
+
+    /** Returns the arrays to the pool, which invalidates every vector built on them. */
+    public void release() {
+        if (doubles != null) {
+            pool.doubles.addLast(doubles);
+            doubles = null;
+        }
+        if (floats != null) {
+            pool.floats.addLast(floats);
+            floats = null;
+        }
+        if (longs != null) {
+            pool.longs.addLast(longs);
+            longs = null;
+        }
+        if (ints != null) {
+            pool.ints.addLast(ints);
+            ints = null;
+        }
+    }
+}

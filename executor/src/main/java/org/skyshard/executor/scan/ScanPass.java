@@ -1,0 +1,177 @@
+package org.skyshard.executor.scan;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.ParentMapping;
+import org.skyshard.executor.expression.ReleaseSchedule;
+import org.skyshard.executor.expression.RowView;
+import org.skyshard.executor.fragment.CompiledInstance;
+import org.skyshard.executor.fragment.Pipeline;
+import org.skyshard.executor.fragment.TableRowBatch;
+import org.skyshard.executor.kernel.BufferPool;
+import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
+
+/**
+ * One pass over a slice for a set of pipelines. Each batch of parent rows is followed by the batches of their children,
+ * which end at parent boundaries, so that the parent's results serve all of them. Orphans come last.
+ */
+final class ScanPass {
+    private static final int BATCH_ROW_COUNT = Batch.TARGET_ROW_COUNT;
+
+    private final BufferPool pool;
+    private final TableScan parent;
+    private final Map<String, TableScan> tables = new LinkedHashMap<>();
+    private final List<PipelineAddress> otherPipelines = new ArrayList<>();
+    private @Nullable ReleaseSchedule schedule;
+
+    /** The pipelines over one table, with the graph that they share. */
+    private static final class TableScan {
+        final String name;
+        final ExpressionGraph graph;
+        final @Nullable ParentMapping parentMapping;
+        final int idColumn;
+        final List<PipelineAddress> pipelines = new ArrayList<>();
+        final List<RowView> views = new ArrayList<>();
+        int firstViewIndex;
+
+        TableScan(String name, ExpressionGraph graph, @Nullable ParentMapping parentMapping, int idColumn) {
+            this.name = name;
+            this.graph = graph;
+            this.parentMapping = parentMapping;
+            this.idColumn = idColumn;
+        }
+    }
+
+    private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch, int[] offsets) {}
+
+    ScanPass(String sliceTable, BufferPool pool) {
+        this.pool = pool;
+        parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
+        tables.put(sliceTable, parent);
+    }
+
+    void addPipeline(CompiledInstance instance, int instanceIndex, int pipelineIndex) {
+        Pipeline pipeline = instance.getPipelines().get(pipelineIndex);
+        PipelineAddress address = new PipelineAddress(instanceIndex, pipelineIndex);
+        if (!pipeline.readsSlice()) {
+            otherPipelines.add(address);
+            return;
+        }
+        TableScan table = tables.computeIfAbsent(
+                pipeline.source().getScan().getTable(),
+                name -> new TableScan(
+                        name,
+                        new ExpressionGraph(pool),
+                        new ParentMapping(parent.graph),
+                        instance.getFragment().getContext().getIdColumn(name)));
+        table.views.add(instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping));
+        table.pipelines.add(address);
+    }
+
+    /** Call it once, after the last pipeline is added. */
+    void scheduleReleases() {
+        List<RowView> views = new ArrayList<>();
+        for (TableScan table : tables.values()) {
+            table.firstViewIndex = views.size();
+            views.addAll(table.views);
+        }
+        schedule = new ReleaseSchedule(views);
+    }
+
+    void execute(SliceExecution execution) {
+        for (PipelineAddress address : otherPipelines) {
+            execution.runStep(address, (instance, pipeline) -> instance.runPipeline(pipeline, 0));
+        }
+        try {
+            scanSlice(execution);
+        } finally {
+            tables.values().forEach(table -> table.graph.detachInput());
+        }
+        for (TableScan table : tables.values()) {
+            for (PipelineAddress address : table.pipelines) {
+                execution.runStep(address, (_, pipeline) -> pipeline.head().finishUnit());
+            }
+        }
+    }
+
+    private void scanSlice(SliceExecution execution) {
+        List<ChildCursor> children = new ArrayList<>();
+        for (TableScan table : tables.values()) {
+            if (table.parentMapping != null) {
+                children.add(new ChildCursor(
+                        table,
+                        table.parentMapping,
+                        execution.openTable(table.name, table.idColumn),
+                        execution.chunk.getChildOffsets(table.name)));
+            }
+        }
+        TableRowBatch parentBatch = execution.openTable(parent.name, parent.idColumn);
+        int endRow = execution.slice.endRow();
+        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += BATCH_ROW_COUNT) {
+            int rowCount = Math.min(BATCH_ROW_COUNT, endRow - firstRow);
+            parentBatch.setRange(firstRow, rowCount, null);
+            pushBatch(execution, parent, parentBatch);
+            for (ChildCursor child : children) {
+                scanChildren(execution, child, firstRow, firstRow + rowCount);
+            }
+        }
+        if (execution.slice.includesOrphans()) {
+            children.forEach(child -> scanOrphans(execution, child));
+        }
+    }
+
+    private void scanChildren(SliceExecution execution, ChildCursor child, int parentBatchStart, int parentBatchEnd) {
+        int[] offsets = child.offsets();
+        int firstParent = parentBatchStart;
+        while (firstParent < parentBatchEnd) {
+            int firstRow = offsets[firstParent];
+            int endParent = firstParent + 1;
+            while (endParent < parentBatchEnd && offsets[endParent + 1] - firstRow <= BATCH_ROW_COUNT) {
+                endParent++;
+            }
+            if (offsets[endParent] > firstRow) {
+                child.mapping().setChildren(offsets, firstParent, endParent, parentBatchStart);
+                child.batch()
+                        .setRange(
+                                firstRow,
+                                offsets[endParent] - firstRow,
+                                child.mapping().getRuns());
+                pushBatch(execution, child.table(), child.batch());
+            }
+            firstParent = endParent;
+        }
+    }
+
+    private void scanOrphans(SliceExecution execution, ChildCursor child) {
+        int endRow = child.batch().getTableRowCount();
+        for (int firstRow = child.offsets()[child.offsets().length - 1];
+                firstRow < endRow;
+                firstRow += BATCH_ROW_COUNT) {
+            int rowCount = Math.min(BATCH_ROW_COUNT, endRow - firstRow);
+            child.mapping().setOrphans(rowCount);
+            child.batch().setRange(firstRow, rowCount, null);
+            pushBatch(execution, child.table(), child.batch());
+        }
+    }
+
+    private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {
+        table.graph.beginBatch(batch);
+        for (int index = 0; index < table.views.size(); index++) {
+            RowView view = table.views.get(index);
+            execution.runStep(table.pipelines.get(index), (instance, pipeline) -> {
+                instance.getFragment().getContext().checkCancelled();
+                if (!pipeline.head().isSatisfied() && view.selectRows()) {
+                    pipeline.head().consume(view);
+                }
+            });
+            Objects.requireNonNull(schedule, "schedule").releaseAfter(table.firstViewIndex + index);
+        }
+    }
+}

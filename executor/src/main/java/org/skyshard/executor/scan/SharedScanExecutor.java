@@ -1,0 +1,66 @@
+package org.skyshard.executor.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.SharedScan;
+import org.skyshard.executor.fragment.CompiledFragment;
+import org.skyshard.executor.fragment.CompiledInstance;
+import org.skyshard.executor.fragment.Pipeline;
+import org.skyshard.executor.kernel.BufferPool;
+
+/** Keeps its compiled passes for as long as successive slices have the same fragments in the same order. */
+public final class SharedScanExecutor implements SharedScan {
+    private final BufferPool pool = new BufferPool();
+    private final SortedMap<Integer, ScanPass> passes = new TreeMap<>();
+    private List<CompiledFragment> compiledFragments = List.of();
+
+    @Override
+    public void execute(ChunkData chunk, Slice slice, List<FragmentInstance> instances) {
+        List<CompiledInstance> active = new ArrayList<>(instances.size());
+        List<CompiledFragment> fragments = new ArrayList<>(instances.size());
+        for (FragmentInstance instance : instances) {
+            if (instance.getFailure() == null) {
+                active.add((CompiledInstance) instance);
+                fragments.add(active.getLast().getFragment());
+            }
+        }
+        if (fragments.isEmpty() || !fragments.equals(compiledFragments)) {
+            compiledFragments = List.of();
+            compiledFragments = compilePasses(slice.table(), active) ? fragments : List.of();
+        }
+        SliceExecution execution = new SliceExecution(chunk, slice, active);
+        try {
+            for (ScanPass pass : passes.values()) {
+                pass.execute(execution);
+            }
+        } finally {
+            execution.finish();
+        }
+    }
+
+    /** Returns false if an instance failed. */
+    private boolean compilePasses(String sliceTable, List<CompiledInstance> instances) {
+        passes.clear();
+        boolean succeeded = true;
+        for (int instanceIndex = 0; instanceIndex < instances.size(); instanceIndex++) {
+            CompiledInstance instance = instances.get(instanceIndex);
+            List<Pipeline> pipelines = instance.getPipelines();
+            try {
+                for (int pipelineIndex = 0; pipelineIndex < pipelines.size(); pipelineIndex++) {
+                    passes.computeIfAbsent(pipelines.get(pipelineIndex).pass(), _ -> new ScanPass(sliceTable, pool))
+                            .addPipeline(instance, instanceIndex, pipelineIndex);
+                }
+            } catch (RuntimeException | StackOverflowError failure) {
+                instance.recordFailure(failure);
+                succeeded = false;
+            }
+        }
+        passes.values().forEach(ScanPass::scheduleReleases);
+        return succeeded;
+    }
+}

@@ -1,0 +1,81 @@
+package org.skyshard.executor.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.executor.fragment.CompiledInstance;
+import org.skyshard.executor.fragment.Pipeline;
+import org.skyshard.executor.fragment.TableRowBatch;
+
+/** One slice's instances and table readers. It confines failures to their instance, and attributes time. */
+final class SliceExecution {
+    final ChunkData chunk;
+    final Slice slice;
+
+    private final List<CompiledInstance> instances;
+    private final List<TableRowBatch> tables = new ArrayList<>(2);
+    private long lastNanos = System.nanoTime();
+    private long lastDecodeNanos;
+
+    /** A pipeline of whichever instance has the index in a slice. */
+    record PipelineAddress(int instanceIndex, int pipelineIndex) {}
+
+    SliceExecution(ChunkData chunk, Slice slice, List<CompiledInstance> instances) {
+        this.chunk = chunk;
+        this.slice = slice;
+        this.instances = instances;
+        instances.forEach(instance -> instance.beginSlice(chunk));
+    }
+
+    TableRowBatch openTable(String table, int idColumn) {
+        tables.add(new TableRowBatch(chunk.getTable(table), idColumn));
+        return tables.getLast();
+    }
+
+    /** Runs a step of a pipeline unless its instance has failed. Only a failure to read the chunk is thrown. */
+    void runStep(PipelineAddress address, BiConsumer<CompiledInstance, Pipeline> step) {
+        CompiledInstance instance = instances.get(address.instanceIndex());
+        if (instance.getFailure() != null) {
+            return;
+        }
+        try {
+            step.accept(instance, instance.getPipelines().get(address.pipelineIndex()));
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+            rethrowReadFailure(failure);
+            instance.recordFailure(failure);
+        }
+        long nanos = System.nanoTime();
+        long decodeNanos = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            decodeNanos += tables.get(index).getDecodeNanos();
+        }
+        instance.addExecutionNanos(nanos - lastNanos - (decodeNanos - lastDecodeNanos));
+        lastNanos = nanos;
+        lastDecodeNanos = decodeNanos;
+    }
+
+    /** Divides the time of decoding equally. */
+    void finish() {
+        for (CompiledInstance instance : instances) {
+            instance.addExecutionNanos(lastDecodeNanos / instances.size());
+            instance.endUnit();
+        }
+    }
+
+    private void rethrowReadFailure(Throwable failure) {
+        for (TableRowBatch table : tables) {
+            RuntimeException readFailure = table.getFailure();
+            if (readFailure != null) {
+                throw readFailure;
+            }
+        }
+        // A neighbor join reads the chunk and its overlap by itself.
+        if (failure instanceof SkyshardException exception && exception.getCode() == ErrorCode.CORRUPT_DATA) {
+            throw exception;
+        }
+    }
+}
