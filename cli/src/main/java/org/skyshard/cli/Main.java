@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.skyshard.cli.benchmark.BenchmarkCommand;
 import org.skyshard.cli.cluster.ClusterCommand;
 import org.skyshard.cli.cluster.CredentialsCommand;
 import org.skyshard.cli.cluster.MetadataCommand;
@@ -27,6 +28,7 @@ public final class Main {
             .put("demo", () -> new DemoCommand())
             .put("cluster", () -> new ClusterCommand())
             .put("node", () -> new NodeCommand())
+            .put("benchmark", () -> new BenchmarkCommand())
             .put("metadata", () -> new MetadataCommand())
             .put("credentials", () -> new CredentialsCommand())
             .buildOrThrow();

@@ -1,0 +1,116 @@
+package org.skyshard.benchmark;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** Open-loop traffic: queries are sent on schedule whatever their predecessors do, and timed from the scheduled moment. */
+final class InteractiveLoad {
+    private static final int MAX_PENDING_COUNT = 10_000;
+    private static final int RETAINED_ANSWER_COUNT = 1000;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The latency of a failed query is infinite. */
+    record Timing(QueryGroup group, double scheduledSeconds, double latencyMillis) {}
+
+    record Answer(InteractiveQuery query, List<List<@Nullable String>> rows) {}
+
+    /** {@code answers} is a uniform sample, for verification by a reference engine. */
+    record Outcome(List<Timing> timings, List<Answer> answers) {}
+
+    private final Coordinators coordinators;
+    private final Problems problems;
+    private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
+    private final long startNanos = System.nanoTime();
+    private final List<Timing> timings = new ArrayList<>();
+    private final List<Answer> answers = new ArrayList<>();
+    private final Random reservoirRandom = new Random(0);
+    private final Thread scheduler;
+    private volatile boolean stopping;
+
+    /** Starts the traffic. */
+    InteractiveLoad(Coordinators coordinators, InteractiveGenerator generator, double rate, Problems problems) {
+        this.coordinators = coordinators;
+        this.problems = problems;
+        scheduler = Thread.ofPlatform().daemon().name("interactive-schedule").start(() -> sendQueries(generator, rate));
+    }
+
+    /** Ends the schedule and waits for the pending queries. Those that exceed the timeout have failed. */
+    Outcome stop() throws InterruptedException {
+        stopping = true;
+        LockSupport.unpark(scheduler);
+        scheduler.join();
+        requests.shutdown();
+        if (!requests.awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+            requests.shutdownNow();
+        }
+        requests.close();
+        synchronized (this) {
+            return new Outcome(timings, answers);
+        }
+    }
+
+    private void sendQueries(InteractiveGenerator generator, double rate) {
+        long scheduled = startNanos;
+        while (true) {
+            scheduled += generator.drawIntervalNanos(rate);
+            InteractiveQuery query = generator.generateQuery();
+            while (!stopping && scheduled - System.nanoTime() > 0) {
+                LockSupport.parkNanos(scheduled - System.nanoTime());
+            }
+            if (stopping) {
+                return;
+            }
+            long scheduledNanos = scheduled;
+            requests.execute(() -> sendQuery(query, scheduledNanos));
+        }
+    }
+
+    private void sendQuery(InteractiveQuery query, long scheduledNanos) {
+        QueryGroup group = query.template().group();
+        double scheduledSeconds = (scheduledNanos - startNanos) / 1e9;
+        try {
+            List<List<@Nullable String>> rows = fetchRows(query.sql());
+            double latencyMillis = (System.nanoTime() - scheduledNanos) / 1e6;
+            ResultCheck check = query.template().check();
+            if (check != null && !check.isSatisfied(query.objects(), rows)) {
+                problems.recordWrongAnswer(rows.size() + " rows do not satisfy " + check, query.sql());
+            }
+            recordTiming(new Timing(group, scheduledSeconds, latencyMillis), new Answer(query, rows));
+        } catch (RuntimeException e) {
+            problems.recordFailure(e, query.sql());
+            recordTiming(new Timing(group, scheduledSeconds, Double.POSITIVE_INFINITY), null);
+        }
+    }
+
+    private List<List<@Nullable String>> fetchRows(String sql) {
+        if (!pendingPermits.tryAcquire()) {
+            throw new SkyshardException(ErrorCode.LIMIT_EXCEEDED, MAX_PENDING_COUNT + " queries are already pending");
+        }
+        try {
+            return coordinators.sendRequest(Duration.ZERO, client -> client.fetchRows(sql));
+        } finally {
+            pendingPermits.release();
+        }
+    }
+
+    private synchronized void recordTiming(Timing timing, @Nullable Answer answer) {
+        timings.add(timing);
+        int slot = reservoirRandom.nextInt(timings.size());
+        if (answer != null && answers.size() < RETAINED_ANSWER_COUNT) {
+            answers.add(answer);
+        } else if (answer != null && slot < RETAINED_ANSWER_COUNT) {
+            answers.set(slot, answer);
+        }
+    }
+}

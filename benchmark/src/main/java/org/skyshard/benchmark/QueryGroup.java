@@ -1,0 +1,58 @@
+package org.skyshard.benchmark;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** The parts of the workload. A scan group's weight is its count among 80 scans; an interactive group's is a percentage. */
+enum QueryGroup {
+    OBJECT("object", 29),
+    OBJECT_EXTRACTION("object", 3),
+    DETECTION("detection", 7),
+    LIGHT_CURVE("detection", 8),
+    DETECTION_EXTRACTION("detection", 1),
+    OBJECT_JOIN("join", 14),
+    VISIT_JOIN("join", 9),
+    JOIN_EXTRACTION("join", 1),
+    NEIGHBOR("neighbor", 8),
+    ID_ROW("", 30),
+    ID_LIST("", 7),
+    ID_LIGHT_CURVE("", 20),
+    CONE("", 24),
+    POLYGON("", 10),
+    REGION_JOIN("", 8),
+    REPLICATED("", 1);
+
+    private final String scanClass;
+    private final int weight;
+
+    QueryGroup(String scanClass, int weight) {
+        this.scanClass = scanClass;
+        this.weight = weight;
+    }
+
+    static List<QueryGroup> getScanGroups() {
+        return Arrays.stream(values())
+                .filter(group -> !group.scanClass.isEmpty())
+                .toList();
+    }
+
+    static List<QueryGroup> getInteractiveGroups() {
+        return Arrays.stream(values())
+                .filter(group -> group.scanClass.isEmpty())
+                .toList();
+    }
+
+    /** Returns the class under which the group is selected and reported. */
+    String getClassName() {
+        return scanClass.isEmpty() ? name().toLowerCase(Locale.ROOT) : scanClass;
+    }
+
+    int getWeight() {
+        return weight;
+    }
+
+    boolean hasRegion() {
+        return this == CONE || this == POLYGON || this == REGION_JOIN;
+    }
+}

@@ -1,0 +1,42 @@
+package org.skyshard.benchmark;
+
+import java.nio.file.Path;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.reader.FileSplit;
+import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.storage.IdKeys;
+
+/** A hash of the exact values of a result that does not depend on the order of its rows. */
+final class ResultDigest {
+    private long sum;
+
+    private ResultDigest() {}
+
+    static long computeDigest(Path resultFile) {
+        TableFile file = new TableFile(resultFile, resultFile.toString());
+        FileLayout layout = TableFiles.inspect(file);
+        ResultDigest digest = new ResultDigest();
+        for (FileSplit split : layout.splits()) {
+            TableFiles.read(file, split, layout.columns(), digest::addRows);
+        }
+        return digest.sum;
+    }
+
+    private void addRows(Batch batch) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+            long hash = 1;
+            for (int column = 0; column < batch.columns().size(); column++) {
+                long bits = switch (batch.getColumn(column).getObject(row)) {
+                    case null -> Long.MIN_VALUE;
+                    case Double number -> Double.doubleToLongBits(number);
+                    case Long number -> number;
+                    case Object value -> value.hashCode();
+                };
+                hash = IdKeys.getKey(hash + bits) + 1;
+            }
+            sum += hash;
+        }
+    }
+}

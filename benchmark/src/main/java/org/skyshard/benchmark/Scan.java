@@ -1,0 +1,40 @@
+package org.skyshard.benchmark;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.skyshard.benchmark.BenchmarkOptions.TemplateSet;
+
+/** One query of the scan list. */
+record Scan(int index, String template, String className, String sql) {
+    /**
+     * Returns a shuffled list in which every 80 scans have the same mix. The count of each template depends only on the
+     * list's length, so seeds differ only in constants and order.
+     */
+    static List<Scan> generateList(int scanCount, TemplateSet templateSet, long seed) {
+        Map<QueryGroup, Integer> counts = new EnumMap<>(QueryGroup.class);
+        List<QueryTemplate> templates = new ArrayList<>();
+        for (int index = 0; index < scanCount; index++) {
+            QueryGroup group = Collections.min(
+                    QueryGroup.getScanGroups(),
+                    Comparator.comparingDouble(each -> (counts.getOrDefault(each, 0) + 0.5) / each.getWeight()));
+            List<QueryTemplate> candidates = QueryTemplate.getTemplates(group).stream()
+                    .filter(each ->
+                            templateSet == TemplateSet.ALL || each.heldOut() == (templateSet == TemplateSet.HELD_OUT))
+                    .toList();
+            templates.add(candidates.get((counts.merge(group, 1, Integer::sum) - 1) % candidates.size()));
+        }
+        Random random = new Random(seed);
+        Collections.shuffle(templates, random);
+        List<Scan> scans = new ArrayList<>();
+        for (QueryTemplate template : templates) {
+            String sql = TemplateRenderer.renderSql(template.sql(), Map.of(), random);
+            scans.add(new Scan(scans.size(), template.name(), template.group().getClassName(), sql));
+        }
+        return scans;
+    }
+}

@@ -1,0 +1,95 @@
+package org.skyshard.benchmark;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
+
+/** Runs a list of scans as asynchronous jobs in a closed loop, and downloads each result as Parquet. */
+record ScanRunner(Coordinators coordinators, Problems problems) {
+    /** Long enough for another coordinator to take over a crashed one's jobs. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** {@code seconds} runs from submission to the last byte of the result, and is infinite for a failed scan. */
+    record Completion(Scan scan, double seconds, long rowCount, long endNanos) {
+        boolean hasSucceeded() {
+            return Double.isFinite(seconds);
+        }
+    }
+
+    static Path getResultFile(Path directory, Scan scan) {
+        return directory.resolve(scan.index() + ".parquet");
+    }
+
+    /** Returns the completions in list order. {@code progress} receives the number of scans that have ended. */
+    List<Completion> runScans(List<Scan> scans, int concurrency, Path resultDirectory, IntConsumer progress)
+            throws IOException, InterruptedException {
+        Files.createDirectories(resultDirectory);
+        AtomicInteger endedCount = new AtomicInteger();
+        List<Callable<Completion>> tasks = new ArrayList<>();
+        for (Scan scan : scans) {
+            tasks.add(() -> {
+                Completion completion = runScan(scan, getResultFile(resultDirectory, scan));
+                progress.accept(endedCount.incrementAndGet());
+                return completion;
+            });
+        }
+        // Platform threads, so that writing large results does not delay the interactive queries' virtual threads.
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                concurrency, Thread.ofPlatform().name("scan-", 0).daemon().factory())) {
+            return threads.invokeAll(tasks).stream().map(Future::resultNow).toList();
+        }
+    }
+
+    private Completion runScan(Scan scan, Path resultFile) {
+        long startNanos = System.nanoTime();
+        try {
+            String jobId = coordinators.sendRequest(
+                    RETRY_TIMEOUT, client -> client.submitJob(new TapQuery(scan.sql(), "parquet")));
+            coordinators
+                    .sendRequest(RETRY_TIMEOUT, client -> client.waitForJob(jobId))
+                    .checkCompleted();
+            long rowCount =
+                    coordinators.sendRequest(RETRY_TIMEOUT, client -> downloadResult(client, jobId, resultFile));
+            long endNanos = System.nanoTime();
+            deleteJob(jobId);
+            return new Completion(scan, (endNanos - startNanos) / 1e9, rowCount, endNanos);
+        } catch (RuntimeException e) {
+            problems.recordFailure(e, scan.sql());
+            return new Completion(scan, Double.POSITIVE_INFINITY, 0, System.nanoTime());
+        }
+    }
+
+    private static long downloadResult(TapClient client, String jobId, Path file) {
+        try (TapResult result = client.openResult(jobId)) {
+            Files.copy(result.body(), file, StandardCopyOption.REPLACE_EXISTING);
+            return result.rowCount();
+        } catch (IOException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private void deleteJob(String jobId) {
+        try {
+            coordinators.sendRequest(Duration.ZERO, client -> {
+                client.deleteJob(jobId);
+                return jobId;
+            });
+        } catch (SkyshardException _) {
+            // The scan has already succeeded, and its job expires by itself.
+        }
+    }
+}

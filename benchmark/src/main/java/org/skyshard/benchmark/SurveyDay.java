@@ -1,0 +1,190 @@
+package org.skyshard.benchmark;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.benchmark.BenchmarkOptions.SoloRuns;
+import org.skyshard.benchmark.ScanRunner.Completion;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
+
+/** One run of the survey day on the current release: a warm-up, the measurement, and then some scans alone. */
+public final class SurveyDay {
+    private static final Duration MAX_WARMUP_DURATION = Duration.ofSeconds(10);
+
+    private record TableSize(String release, long rowCount) {}
+
+    private record Phase(List<Completion> scans, double scanSeconds, InteractiveLoad.Outcome interactive) {}
+
+    private final BenchmarkOptions options;
+    private final Coordinators coordinators;
+    private final RunFiles files;
+    private final Consumer<String> progress;
+    private final Problems problems = new Problems();
+
+    private SurveyDay(BenchmarkOptions options, Coordinators coordinators, RunFiles files, Consumer<String> progress) {
+        this.options = options;
+        this.coordinators = coordinators;
+        this.files = files;
+        this.progress = progress;
+    }
+
+    /** Runs the benchmark and writes its files. {@code progress} receives one-line states, from any thread. */
+    public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        RunFiles files = RunFiles.createDirectory(options.outputDirectory());
+        try (Coordinators coordinators = new Coordinators(options.urls(), options.rate())) {
+            return new SurveyDay(options, coordinators, files, progress).runPhases();
+        } finally {
+            if (Files.exists(files.getTemporaryDirectory())) {
+                MoreFiles.deleteRecursively(files.getTemporaryDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+    }
+
+    private BenchmarkReport runPhases() throws IOException, InterruptedException {
+        progress.accept("sampling objects");
+        TableSize objects = countRows("object");
+        TableSize detections = countRows("detection");
+        ObjectSample sample =
+                options.rate() > 0 ? ObjectSample.fetchSample(coordinators, objects.rowCount, options.seed()) : null;
+        if (options.warmupScanCount() > 0) {
+            Duration duration = options.minimumDuration().compareTo(MAX_WARMUP_DURATION) < 0
+                    ? options.minimumDuration()
+                    : MAX_WARMUP_DURATION;
+            int scanCount = options.scanCount() == 0 ? 0 : options.warmupScanCount();
+            runPhase("warm-up", scanCount, duration, sample, ~options.seed(), files.getTemporaryDirectory());
+        }
+        NodeCounters before = NodeCounters.fetchCounters(coordinators);
+        Phase measured = runPhase(
+                "measuring",
+                options.scanCount(),
+                options.minimumDuration(),
+                sample,
+                options.seed(),
+                files.getResultDirectory());
+        NodeCounters after = NodeCounters.fetchCounters(coordinators);
+        files.writeScans(measured.scans);
+        files.writeAnswers(measured.interactive.answers());
+        List<Completion> soloScans = runScansAlone(measured.scans);
+        RunStatistics statistics = new RunStatistics(measured.scans, soloScans, measured.interactive.timings());
+        Problems.Summary summary = problems.summarize();
+        boolean scored = summary.wrongCount() + summary.failedCount() == 0 && !measured.scans.isEmpty();
+        BenchmarkReport report = new BenchmarkReport(new BenchmarkReport.Figures(
+                BenchmarkReport.FORMAT_VERSION,
+                objects.release,
+                objects.rowCount,
+                detections.rowCount,
+                options.seed(),
+                options.templates().name().toLowerCase(Locale.ROOT),
+                measured.scans.size(),
+                options.concurrency(),
+                options.rate(),
+                measured.scanSeconds,
+                scored ? measured.scans.size() * 3600 / measured.scanSeconds : 0,
+                statistics.summarizeScans(),
+                statistics.getAloneSecondsByTemplate(),
+                statistics.summarizeInteractive(),
+                statistics.findWorstWindow(),
+                statistics.evaluateGuards(),
+                after.subtract(before),
+                coordinators.getRetryCount(),
+                (int) soloScans.stream().filter(Completion::hasSucceeded).count(),
+                summary));
+        files.writeReport(report);
+        return report;
+    }
+
+    private Phase runPhase(
+            String name,
+            int scanCount,
+            Duration minimumDuration,
+            @Nullable ObjectSample sample,
+            long seed,
+            Path results)
+            throws IOException, InterruptedException {
+        List<String> classes = options.selectGroups(QueryGroup.getScanGroups()).stream()
+                .map(QueryGroup::getClassName)
+                .toList();
+        List<Scan> scans = Scan.generateList(scanCount, options.templates(), seed).stream()
+                .filter(scan -> classes.contains(scan.className()))
+                .toList();
+        progress.accept(name);
+        InteractiveLoad load = sample == null
+                ? null
+                : new InteractiveLoad(
+                        coordinators,
+                        new InteractiveGenerator(options.selectGroups(QueryGroup.getInteractiveGroups()), sample, seed),
+                        options.rate(),
+                        problems);
+        long startNanos = System.nanoTime();
+        List<Completion> completions;
+        InteractiveLoad.Outcome outcome;
+        try {
+            completions = runScans(name, scans, options.concurrency(), results);
+            Thread.sleep(minimumDuration.minusNanos(System.nanoTime() - startNanos));
+        } finally {
+            outcome = load == null ? new InteractiveLoad.Outcome(List.of(), List.of()) : load.stop();
+        }
+        long scanNanos = completions.stream()
+                .mapToLong(each -> each.endNanos() - startNanos)
+                .max()
+                .orElse(0);
+        return new Phase(completions, scanNanos / 1e9, outcome);
+    }
+
+    /** Results are bit-identical however scans share passes, so a difference from the run alone is a wrong answer. */
+    private List<Completion> runScansAlone(List<Completion> shared) throws IOException, InterruptedException {
+        Set<String> templates = new HashSet<>();
+        List<Scan> scans = new ArrayList<>();
+        for (Completion completion : shared) {
+            if (options.soloRuns() != SoloRuns.NONE
+                    && completion.hasSucceeded()
+                    && (templates.add(completion.scan().template()) || options.soloRuns() == SoloRuns.ALL)) {
+                scans.add(completion.scan());
+            }
+        }
+        List<Completion> completions = runScans("running scans alone", scans, 1, files.getTemporaryDirectory());
+        progress.accept("comparing answers");
+        completions.parallelStream()
+                .filter(Completion::hasSucceeded)
+                .map(Completion::scan)
+                .forEach(scan -> {
+                    if (ResultDigest.computeDigest(ScanRunner.getResultFile(files.getResultDirectory(), scan))
+                            != ResultDigest.computeDigest(
+                                    ScanRunner.getResultFile(files.getTemporaryDirectory(), scan))) {
+                        problems.recordWrongAnswer("scan " + scan.index() + " differs from its run alone", scan.sql());
+                    }
+                });
+        return completions;
+    }
+
+    private List<Completion> runScans(String phase, List<Scan> scans, int concurrency, Path results)
+            throws IOException, InterruptedException {
+        return new ScanRunner(coordinators, problems)
+                .runScans(
+                        scans,
+                        concurrency,
+                        results,
+                        count -> progress.accept(phase + ": " + count + " of " + scans.size() + " scans"));
+    }
+
+    private TableSize countRows(String table) {
+        return coordinators.sendRequest(Duration.ZERO, client -> {
+            TapResult result = client.executeQuery(new TapQuery("SELECT COUNT(*) AS n FROM " + table, "csv"));
+            return new TableSize(
+                    result.release(),
+                    Long.parseLong(result.readCsvRows().getFirst().getFirst()));
+        });
+    }
+}

@@ -1,0 +1,2 @@
+/** The {@code benchmark} command. */
+package org.skyshard.cli.benchmark;
