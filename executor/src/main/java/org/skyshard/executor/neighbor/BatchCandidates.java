@@ -6,7 +6,8 @@ import java.util.Arrays;
 final class BatchCandidates {
     private static final int MAXIMUM_PAIR_COUNT = 1 << 18;
 
-    final Candidates right = new Candidates();
+    private final GridSearch search = new GridSearch();
+    final Candidates right = search.candidates;
     int[] leftRows = {};
     /** The radius that the pairs cover; negative before a search, and after one that found too many. */
     private double radius = -1;
@@ -31,13 +32,13 @@ final class BatchCandidates {
         right.reserve(rowCount);
         for (int row = 0; row < rowCount; row++) {
             int start = right.count;
-            index.addCandidates(grid, ra[row], dec[row], searchRadius, right);
+            index.addCandidates(grid, ra[row], dec[row], searchRadius, search);
             if (right.count > MAXIMUM_PAIR_COUNT) {
                 overflowed = true;
                 return false;
             }
             if (leftRows.length < right.count) {
-                leftRows = Arrays.copyOf(leftRows, right.rows.length);
+                leftRows = Arrays.copyOf(leftRows, right.values.length);
             }
             for (int pair = start; pair < right.count; pair++) {
                 leftRows[pair] = row;

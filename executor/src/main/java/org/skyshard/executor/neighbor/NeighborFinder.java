@@ -13,9 +13,9 @@ import org.skyshard.plan.NeighborJoin;
 /** Finds exactly the pairs for which {@link Sphere#getDistance} is within a join's radius. For one thread. */
 final class NeighborFinder implements JoinTable.PairFinder {
     /** The cost of starting a search, and of each pair that it finds, in units of filtering one shared pair. */
-    private static final double SEARCH_COST = 30;
+    private static final double SEARCH_COST = 40;
 
-    private static final double FOUND_PAIR_COST = 5;
+    private static final double FOUND_PAIR_COST = 3;
     private static final double MAXIMUM_SHARED_PAIRS_PER_ROW = 48;
 
     private final NeighborJoin join;
@@ -25,7 +25,7 @@ final class NeighborFinder implements JoinTable.PairFinder {
     /** NaN if the radius is NULL or varies. */
     private final double constantRadius;
 
-    private final Candidates candidates = new Candidates();
+    private final GridSearch search = new GridSearch();
     private @Nullable PositionGrid grid;
     private int[] keptLeftRows = {};
     private int[] keptRightRows = {};
@@ -59,27 +59,36 @@ final class NeighborFinder implements JoinTable.PairFinder {
             double radius = radii == null ? constantRadius : radii[row];
             if (radius >= 0) {
                 int matchCount = findMatches(ra[row], dec[row], radius);
-                emitter.addMatches(row, candidates.rows, 0, matchCount);
+                emitter.addMatches(row, keptRightRows, 0, matchCount);
             }
         }
     }
 
-    /** Leaves the matching right rows at the start of {@link #candidates}, and returns their count. */
+    /** Leaves the matching right rows at the start of {@link #keptRightRows}, and returns their count. */
     private int findMatches(double ra, double dec, double radius) {
         double searchRadius = Math.min(radius, 180);
+        Candidates candidates = search.candidates;
         candidates.count = 0;
-        index.addCandidates(getGrid(searchRadius), ra, dec, searchRadius, candidates);
-        double acceptanceLimit = Candidates.getAcceptanceLimit(radius);
-        int[] rows = candidates.rows;
+        index.addCandidates(getGrid(searchRadius), ra, dec, searchRadius, search);
+        reserveKeptRows(candidates.count);
+        long acceptanceLimit = Candidates.getAcceptanceLimit(radius);
+        int[] rows = keptRightRows;
         int matchCount = 0;
         for (int candidate = 0; candidate < candidates.count; candidate++) {
-            int row = rows[candidate];
-            if (candidates.squaredDistances[candidate] < acceptanceLimit || isWithinRadius(ra, dec, row, radius)) {
+            int row = (int) candidates.values[candidate];
+            if (candidates.values[candidate] < acceptanceLimit || isWithinRadius(ra, dec, row, radius)) {
                 rows[matchCount] = row;
                 matchCount += getRightSelectionBit(row);
             }
         }
         return matchCount;
+    }
+
+    private void reserveKeptRows(int count) {
+        if (keptLeftRows.length < count) {
+            keptLeftRows = new int[count + count / 4];
+            keptRightRows = new int[keptLeftRows.length];
+        }
     }
 
     private PositionGrid getGrid(double radius) {
@@ -133,28 +142,37 @@ final class NeighborFinder implements JoinTable.PairFinder {
 
     private void filterSharedCandidates(
             BatchCandidates shared, long[] selectedLeftRows, double[] ra, double[] dec, PairEmitter emitter) {
-        int pairCount = shared.right.count;
-        if (keptLeftRows.length < pairCount) {
-            keptLeftRows = new int[pairCount + pairCount / 4];
-            keptRightRows = new int[keptLeftRows.length];
-        }
-        double acceptanceLimit = Candidates.getAcceptanceLimit(constantRadius);
-        double rejectionLimit = Candidates.getRejectionLimit(constantRadius);
+        reserveKeptRows(shared.right.count);
+        long[] values = shared.right.values;
+        int[] leftRows = shared.leftRows;
+        int[] keptLeft = keptLeftRows;
+        int[] keptRight = keptRightRows;
+        int pairCount = selectPairs(shared, selectedLeftRows, Candidates.getRejectionLimit(constantRadius), keptLeft);
+        long acceptanceLimit = Candidates.getAcceptanceLimit(constantRadius);
         int keptCount = 0;
-        for (int pair = 0; pair < pairCount; pair++) {
-            int leftRow = shared.leftRows[pair];
-            int rightRow = shared.right.rows[pair];
-            double squaredDistance = shared.right.squaredDistances[pair];
-            int accepted = (int) (Double.doubleToRawLongBits(squaredDistance - acceptanceLimit) >>> 63);
-            int possible = (int) (Double.doubleToRawLongBits(squaredDistance - rejectionLimit) >>> 63);
-            if (accepted != possible && isWithinRadius(ra[leftRow], dec[leftRow], rightRow, constantRadius)) {
-                accepted = 1;
+        for (int position = 0; position < pairCount; position++) {
+            int pair = keptLeft[position];
+            int leftRow = leftRows[pair];
+            int rightRow = (int) values[pair];
+            if (values[pair] < acceptanceLimit || isWithinRadius(ra[leftRow], dec[leftRow], rightRow, constantRadius)) {
+                keptLeft[keptCount] = leftRow;
+                keptRight[keptCount] = rightRow;
+                keptCount += getRightSelectionBit(rightRow);
             }
-            keptLeftRows[keptCount] = leftRow;
-            keptRightRows[keptCount] = rightRow;
-            keptCount +=
-                    accepted & (int) (selectedLeftRows[leftRow >>> 6] >>> leftRow) & getRightSelectionBit(rightRow);
         }
-        emitter.addPairs(keptLeftRows, keptRightRows, keptCount);
+        emitter.addPairs(keptLeft, keptRight, keptCount);
+    }
+
+    /** Writes the indexes of the pairs that have a selected left row and are below the limit, and returns their count. */
+    private static int selectPairs(BatchCandidates shared, long[] selectedLeftRows, long limit, int[] indexes) {
+        long[] values = shared.right.values;
+        int[] leftRows = shared.leftRows;
+        int pairCount = shared.right.count;
+        int count = 0;
+        for (int pair = 0; pair < pairCount; pair++) {
+            indexes[count] = pair;
+            count += (int) ((values[pair] - limit) >>> 63 & selectedLeftRows[leftRows[pair] >>> 6] >>> leftRows[pair]);
+        }
+        return count;
     }
 }

@@ -15,7 +15,8 @@ import org.skyshard.plan.NeighborJoin;
  * a radius that no existing grid suits. Thread-safe.
  */
 final class NeighborIndex {
-    private static final double MAXIMUM_CROWDING = 8;
+    private static final double ROWS_PER_CELL = 4;
+    private static final double MAXIMUM_CROWDING = 16;
     private static final double MAXIMUM_RADIUS_IN_CELLS = 16;
 
     private final double[] ra;
@@ -87,7 +88,7 @@ final class NeighborIndex {
         double cell = Math.max(Math.max(radius / 4, PositionGrid.MINIMUM_CELL_DEGREES), estimateSpacing());
         PositionGrid grid = new PositionGrid(ra, dec, regularRows, cell);
         while (!isSuitable(grid, radius)) {
-            cell = Math.max(finestCell, cell / Math.sqrt(grid.getCrowding() / 2));
+            cell = Math.max(finestCell, cell / Math.sqrt(grid.getCrowding() / ROWS_PER_CELL));
             grid = new PositionGrid(ra, dec, regularRows, cell);
         }
         grids.add(grid);
@@ -95,9 +96,10 @@ final class NeighborIndex {
     }
 
     /** Appends each row that may be within a radius in [0, 180] of the position, once. */
-    void addCandidates(PositionGrid grid, double positionRa, double positionDec, double radius, Candidates output) {
+    void addCandidates(PositionGrid grid, double positionRa, double positionDec, double radius, GridSearch search) {
+        Candidates output = search.candidates;
         if (isRegular(positionRa, positionDec)) {
-            grid.addCandidates(positionRa, positionDec, radius, output);
+            grid.addCandidates(positionRa, positionDec, radius, search);
             for (int row : irregularRows) {
                 addIfNear(positionRa, positionDec, radius, row, output);
             }
@@ -116,12 +118,11 @@ final class NeighborIndex {
         double distance = getDistance(positionRa, positionDec, row);
         if (distance <= radius) {
             output.reserve(1);
-            output.rows[output.count] = row;
-            output.squaredDistances[output.count++] = distance * distance;
+            output.values[output.count++] = Candidates.pack(distance * distance, row);
         }
     }
 
-    /** Returns the cell size that would hold one row if the rows filled the bounding box of a sample evenly. */
+    /** Returns the cell size that would hold {@link #ROWS_PER_CELL} rows if the rows filled the bounding box of a sample evenly. */
     private double estimateSpacing() {
         if (regularRows.length == 0) {
             return 180;
@@ -137,6 +138,6 @@ final class NeighborIndex {
         }
         double width = Math.min(raRange.getMax() - raRange.getMin(), rotatedRaRange.getMax() - rotatedRaRange.getMin());
         double height = Math.toDegrees(Math.abs(DegreeMath.sin(decRange.getMax()) - DegreeMath.sin(decRange.getMin())));
-        return Math.sqrt(width * height / regularRows.length);
+        return Math.sqrt(ROWS_PER_CELL * width * height / regularRows.length);
     }
 }

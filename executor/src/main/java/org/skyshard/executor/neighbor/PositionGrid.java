@@ -1,5 +1,6 @@
 package org.skyshard.executor.neighbor;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.skyshard.common.sky.DegreeMath;
 import org.skyshard.common.sky.Sphere;
@@ -15,13 +16,19 @@ final class PositionGrid {
     /** Up to this offset in ra and dec, the planar estimate's relative error is below 2e-5. */
     private static final double MAXIMUM_PLANAR_DEGREES = 0.25;
 
-    private static final int BANDS_PER_DEGREE = 8;
+    private static final int NODES_PER_DEGREE = 8;
+    private static final int POLE_NODE = 90 * NODES_PER_DEGREE;
     private static final int POLAR_DEGREES = 88;
-    /** The cosine at the poleward edge of each band of absolute declination, or at least that of half a band. */
-    private static final double[] BAND_COSINES = IntStream.rangeClosed(1, 90 * BANDS_PER_DEGREE)
-            .mapToDouble(edge -> DegreeMath.cos(Math.min(edge, 90 * BANDS_PER_DEGREE - 0.5) / BANDS_PER_DEGREE))
+    /** Element i is the cosine of {@code i / NODES_PER_DEGREE} degrees, and so the sine of its complement. */
+    private static final double[] COSINES = IntStream.rangeClosed(0, POLE_NODE)
+            .mapToDouble(node -> Math.abs(DegreeMath.cos((double) node / NODES_PER_DEGREE)))
             .toArray();
 
+    private static final double[] SECANTS =
+            Arrays.stream(COSINES).map(cosine -> 1 / cosine).toArray();
+
+    private final double[] rowRa;
+    private final double[] rowDec;
     private final double cellDegrees;
     private final double cellsPerDegree;
     private final int bucketCount;
@@ -29,40 +36,26 @@ final class PositionGrid {
     private final int[] bucketStarts;
     private final double[] entryRa;
     private final double[] entryDec;
-    private final int[] entryZones;
-    private final int[] entryRows;
+    /** The zone in the high half, and the row in the low half. */
+    private final long[] entryKeys;
+
     private final double crowding;
 
     /** Indexes the listed rows, whose positions {@link NeighborIndex#isRegular} accepts. */
     PositionGrid(double[] ra, double[] dec, int[] rows, double cellDegrees) {
+        rowRa = ra;
+        rowDec = dec;
         this.cellDegrees = cellDegrees;
         cellsPerDegree = 1 / cellDegrees;
         bucketCount = Integer.highestOneBit(Math.max(rows.length, 1)) * 2;
         hashShift = Integer.numberOfLeadingZeros(bucketCount - 1);
         bucketStarts = new int[bucketCount + 2];
+        entryRa = new double[rows.length + GridSearch.PADDING];
+        entryDec = new double[entryRa.length];
+        entryKeys = new long[entryRa.length];
         int[] buckets = new int[rows.length];
-        long sharedBucketCount = 0;
-        for (int index = 0; index < rows.length; index++) {
-            int zone = getZone(dec[rows[index]]);
-            buckets[index] = getBucket(zone, (int) (normalizeRa(ra[rows[index]]) * getRaScale(zone)));
-            sharedBucketCount += bucketStarts[buckets[index] + 2]++;
-        }
-        crowding = 2.0 * sharedBucketCount / Math.max(1, rows.length);
-        for (int bucket = 1; bucket < bucketStarts.length; bucket++) {
-            bucketStarts[bucket] += bucketStarts[bucket - 1];
-        }
-        entryRa = new double[rows.length];
-        entryDec = new double[rows.length];
-        entryZones = new int[rows.length];
-        entryRows = new int[rows.length];
-        for (int index = 0; index < rows.length; index++) {
-            int entry = bucketStarts[buckets[index] + 1]++;
-            int row = rows[index];
-            entryRa[entry] = normalizeRa(ra[row]);
-            entryDec[entry] = dec[row];
-            entryZones[entry] = getZone(dec[row]);
-            entryRows[entry] = row;
-        }
+        crowding = 2.0 * countBuckets(rows, buckets) / Math.max(1, rows.length);
+        fillEntries(rows, buckets);
     }
 
     double getCellDegrees() {
@@ -75,89 +68,110 @@ final class PositionGrid {
     }
 
     /** Appends each row that may be within the radius of a regular position, once. */
-    void addCandidates(double positionRa, double dec, double radius, Candidates output) {
+    void addCandidates(double positionRa, double dec, double radius, GridSearch search) {
         double ra = normalizeRa(positionRa);
         double decHalfWidth = radius + Sphere.TOLERANCE;
         double extremeDec = Math.abs(dec) + decHalfWidth;
         double raHalfWidth = extremeDec < POLAR_DEGREES
-                ? decHalfWidth / BAND_COSINES[(int) (extremeDec * BANDS_PER_DEGREE)]
+                ? decHalfWidth * SECANTS[(int) (extremeDec * NODES_PER_DEGREE) + 1]
                 : Sphere.getRaHalfWidth(dec, radius) + Sphere.TOLERANCE;
-        int start = output.count;
-        if (raHalfWidth > 179) {
-            addBox(0, 360, dec, decHalfWidth, output);
-        } else {
-            addBox(Math.max(0, ra - raHalfWidth), Math.min(360, ra + raHalfWidth), dec, decHalfWidth, output);
-            if (ra - raHalfWidth <= 0) {
-                addBox(ra - raHalfWidth + 360, 360, dec, decHalfWidth, output);
-            } else if (ra + raHalfWidth >= 360) {
-                addBox(0, ra + raHalfWidth - 360, dec, decHalfWidth, output);
-            }
+        search.dec = dec;
+        search.rejectionLimit = Candidates.getRejectionLimit(radius);
+        if (raHalfWidth <= MAXIMUM_PLANAR_DEGREES) {
+            setWeights(dec, search);
+            addWrappedRange(ra, raHalfWidth, decHalfWidth, search);
+            return;
         }
-        if (output.count > start) {
-            estimateDistances(ra, dec, radius, raHalfWidth <= MAXIMUM_PLANAR_DEGREES, start, output);
+        search.weight = 0;
+        search.weightSlope = 0;
+        int start = search.candidates.count;
+        if (raHalfWidth > 179) {
+            addRange(180, 180, decHalfWidth, search);
+        } else {
+            addWrappedRange(ra, raHalfWidth, decHalfWidth, search);
+        }
+        replaceEstimates(ra, start, search);
+    }
+
+    /** Sets {@code buckets}, leaves each bucket's start one element late, and returns the pairs that share a bucket. */
+    private long countBuckets(int[] rows, int[] buckets) {
+        long pairCount = 0;
+        for (int index = 0; index < rows.length; index++) {
+            int zone = getZone(rowDec[rows[index]]);
+            buckets[index] = getBucket(zone, (int) (normalizeRa(rowRa[rows[index]]) * getRaScale(zone)));
+            pairCount += bucketStarts[buckets[index] + 2]++;
+        }
+        for (int bucket = 1, total = 0; bucket < bucketStarts.length; bucket++) {
+            total += bucketStarts[bucket];
+            bucketStarts[bucket] = total;
+        }
+        return pairCount;
+    }
+
+    private void fillEntries(int[] rows, int[] buckets) {
+        for (int index = 0; index < rows.length; index++) {
+            int entry = bucketStarts[buckets[index] + 1]++;
+            int row = rows[index];
+            entryRa[entry] = normalizeRa(rowRa[row]);
+            entryDec[entry] = rowDec[row];
+            entryKeys[entry] = (long) getZone(rowDec[row]) << 32 | row;
         }
     }
 
-    /** Appends entry indexes, not rows. */
-    private void addBox(double minimumRa, double maximumRa, double dec, double decHalfWidth, Candidates output) {
-        double minimumDec = Math.max(-90, dec - decHalfWidth);
-        double maximumDec = Math.min(90, dec + decHalfWidth);
-        int lastZone = getZone(maximumDec);
-        for (int zone = getZone(minimumDec); zone <= lastZone; zone++) {
+    /** Expands about the nearest node. The pole is one, so the cosine's relative error is below 1e-6 there too. */
+    private static void setWeights(double dec, GridSearch search) {
+        int node = (int) (Math.abs(dec) * NODES_PER_DEGREE + 0.5);
+        double offset = (Math.abs(dec) - node * (1.0 / NODES_PER_DEGREE)) * DegreeMath.RADIANS_PER_DEGREE;
+        double scale = 1 - 0.5 * offset * offset;
+        double cosine = COSINES[node] * scale - COSINES[POLE_NODE - node] * offset;
+        double sine = COSINES[POLE_NODE - node] * scale + COSINES[node] * offset;
+        search.weight = cosine * cosine;
+        search.weightSlope = Math.copySign(cosine * sine * DegreeMath.RADIANS_PER_DEGREE, dec);
+    }
+
+    private void addWrappedRange(double ra, double raHalfWidth, double decHalfWidth, GridSearch search) {
+        addRange(ra, raHalfWidth, decHalfWidth, search);
+        if (ra <= raHalfWidth || ra + raHalfWidth >= 360) {
+            addRange(ra < 180 ? ra + 360 : ra - 360, raHalfWidth, decHalfWidth, search);
+        }
+    }
+
+    private void addRange(double ra, double raHalfWidth, double decHalfWidth, GridSearch search) {
+        double minimumRa = ra > raHalfWidth ? ra - raHalfWidth : 0;
+        double maximumRa = ra + raHalfWidth < 360 ? ra + raHalfWidth : 360;
+        search.ra = ra;
+        search.minimumRa = minimumRa;
+        search.maximumRa = maximumRa;
+        int lastZone = getZone(search.dec + decHalfWidth);
+        for (int zone = Math.max(0, getZone(search.dec - decHalfWidth)); zone <= lastZone; zone++) {
             double raScale = getRaScale(zone);
             int firstCell = (int) (minimumRa * raScale);
-            int remainingCount = Math.min(bucketCount, (int) (maximumRa * raScale) - firstCell + 1);
-            // The second iteration, if any, continues at bucket 0.
-            for (int bucket = getBucket(zone, firstCell); remainingCount > 0; bucket = 0) {
-                int endBucket = Math.min(bucketCount, bucket + remainingCount);
-                remainingCount -= endBucket - bucket;
-                int end = bucketStarts[endBucket];
-                output.reserve(end - bucketStarts[bucket]);
-                int[] entries = output.rows;
-                int count = output.count;
-                for (int entry = bucketStarts[bucket]; entry < end; entry++) {
-                    // The sign bit of any term rejects the entry, without a branch.
-                    long signs = Double.doubleToRawLongBits(entryRa[entry] - minimumRa)
-                            | Double.doubleToRawLongBits(maximumRa - entryRa[entry])
-                            | Double.doubleToRawLongBits(decHalfWidth - Math.abs(entryDec[entry] - dec))
-                            | -(long) (entryZones[entry] ^ zone);
-                    entries[count] = entry;
-                    count += (int) (~signs >>> 63);
-                }
-                output.count = count;
+            int bucket = getBucket(zone, firstCell);
+            int endBucket = bucket + Math.min(bucketCount, (int) (maximumRa * raScale) - firstCell + 1);
+            search.testEntries(
+                    entryRa,
+                    entryDec,
+                    entryKeys,
+                    bucketStarts[bucket],
+                    bucketStarts[Math.min(endBucket, bucketCount)],
+                    zone);
+            if (endBucket > bucketCount) {
+                search.testEntries(entryRa, entryDec, entryKeys, 0, bucketStarts[endBucket - bucketCount], zone);
             }
         }
     }
 
-    /** Replaces the entries from {@code start} on by the rows, and estimates, of those not certainly too far. */
-    private void estimateDistances(double ra, double dec, double radius, boolean planar, int start, Candidates output) {
-        int[] rows = output.rows;
-        int end = output.count;
-        // On a sparse sky, a row's only candidate in a self-join is usually itself, and needs no trigonometry.
-        boolean needsWeight = planar && (end > start + 1 || entryRa[rows[start]] != ra);
-        double cosine = needsWeight ? DegreeMath.cos(dec) : 0;
-        // cos(dec) * cos(dec + offset) = weight - weightSlope * offset, to first order.
-        double weight = cosine * cosine;
-        double weightSlope = needsWeight ? cosine * DegreeMath.sin(dec) * DegreeMath.RADIANS_PER_DEGREE : 0;
-        double rejectionLimit = Candidates.getRejectionLimit(radius);
+    /** Computes the distances of the candidates from {@code start} on, and drops those that are too far. */
+    private void replaceEstimates(double ra, int start, GridSearch search) {
+        long[] values = search.candidates.values;
         int count = start;
-        for (int index = start; index < end; index++) {
-            int entry = rows[index];
-            double squaredDistance;
-            if (planar) {
-                double raOffset = Math.abs(entryRa[entry] - ra);
-                raOffset = raOffset > 180 ? 360 - raOffset : raOffset;
-                double decOffset = entryDec[entry] - dec;
-                squaredDistance = decOffset * decOffset + raOffset * raOffset * (weight - weightSlope * decOffset);
-            } else {
-                double distance = Sphere.getDistance(ra, dec, entryRa[entry], entryDec[entry]);
-                squaredDistance = distance * distance;
-            }
-            rows[count] = entryRows[entry];
-            output.squaredDistances[count] = squaredDistance;
-            count += (int) (Double.doubleToRawLongBits(squaredDistance - rejectionLimit) >>> 63);
+        for (int index = start; index < search.candidates.count; index++) {
+            int row = (int) values[index];
+            double distance = Sphere.getDistance(ra, search.dec, rowRa[row], rowDec[row]);
+            values[count] = Candidates.pack(distance * distance, row);
+            count += values[count] < search.rejectionLimit ? 1 : 0;
         }
-        output.count = count;
+        search.candidates.count = count;
     }
 
     private int getZone(double dec) {
@@ -166,8 +180,8 @@ final class PositionGrid {
 
     /** Returns the zone's cells for each degree of ra. */
     private double getRaScale(int zone) {
-        int band = (int) (Math.abs((zone + 0.5) * cellDegrees - 90) * BANDS_PER_DEGREE);
-        return cellsPerDegree * BAND_COSINES[Math.min(band, BAND_COSINES.length - 1)];
+        int node = (int) (Math.abs((zone + 0.5) * cellDegrees - 90) * NODES_PER_DEGREE);
+        return cellsPerDegree * COSINES[Math.min(node, POLE_NODE - 1)];
     }
 
     private int getBucket(int zone, int cell) {

@@ -1,0 +1,101 @@
+package org.skyshard.executor.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.spill.SpillTestContext;
+import org.skyshard.executor.spill.TestRows;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.ValueType;
+
+class HashJoinTest {
+    private static final int CONDITION_COLUMN = ALL_TYPES.indexOf(DataType.BIGINT);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource(names = "UNRECOGNIZED", mode = EnumSource.Mode.EXCLUDE)
+    void matchesNestedLoops(JoinType type) {
+        int spilledCount = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed * 31L + type.getNumber());
+            Join join = createJoin(random, type);
+            List<DataType> outputTypes = JoinReference.getOutputTypes(type, ALL_TYPES);
+            PlanNode node = TestRows.createNode(outputTypes)
+                    .addInputs(TestRows.createNode(ALL_TYPES))
+                    .addInputs(TestRows.createNode(ALL_TYPES))
+                    .setJoin(join)
+                    .build();
+            SpillTestContext context = new SpillTestContext(directory, random.nextBoolean() ? 50_000 : 1 << 30);
+            TestRows.Collector collector = new TestRows.Collector(outputTypes);
+            try (JoinBuild build = JoinBuild.create(node, context);
+                    Operator probe = build.createProbe(collector)) {
+                for (int unit = 0; unit < 2; unit++) {
+                    int cardinality = 1 << random.nextInt(2, 14);
+                    int rightCount = random.nextInt(1 << random.nextInt(13));
+                    List<List<Object>> right = TestRows.createRows(random, ALL_TYPES, rightCount, cardinality);
+                    List<List<Object>> left = TestRows.createRows(
+                            random, ALL_TYPES, random.nextInt(40_000 / (rightCount + 30)), cardinality);
+                    TestRows.pushRows(random, ALL_TYPES, right, build);
+                    build.finishUnit();
+                    TestRows.pushRows(random, ALL_TYPES, left, probe);
+                    probe.finishUnit();
+                    build.reset();
+                    JoinReference.verifyJoin(
+                            "seed " + seed,
+                            type,
+                            ALL_TYPES.size(),
+                            left,
+                            right,
+                            (first, second) -> isMatch(join, first, second),
+                            collector.takeRows());
+                }
+            }
+            context.verifyResourcesReleased();
+            spilledCount += context.spillFiles.isEmpty() ? 0 : 1;
+        }
+        assertThat(spilledCount).isGreaterThan(2);
+    }
+
+    private static Join createJoin(Random random, JoinType type) {
+        Join.Builder join = Join.newBuilder().setType(type);
+        for (int key = random.nextInt(3); key > 0; key--) {
+            int column = random.nextInt(ALL_TYPES.size());
+            join.addLeftKeys(column).addRightKeys(column).addNullsEqual(random.nextBoolean());
+        }
+        if (random.nextBoolean()) {
+            join.setCondition(TestRows.createLess(
+                    TestRows.createColumn(CONDITION_COLUMN, ValueType.BIGINT),
+                    TestRows.createColumn(ALL_TYPES.size() + CONDITION_COLUMN, ValueType.BIGINT)));
+        }
+        return join.build();
+    }
+
+    private static boolean isMatch(Join join, List<Object> left, List<Object> right) {
+        for (int key = 0; key < join.getLeftKeysCount(); key++) {
+            Object first = left.get(join.getLeftKeys(key));
+            Object second = right.get(join.getRightKeys(key));
+            boolean equal = first == null || second == null
+                    ? first == second && join.getNullsEqual(key)
+                    : TestRows.compareValues(first, second) == 0;
+            if (!equal) {
+                return false;
+            }
+        }
+        return !join.hasCondition()
+                || (left.get(CONDITION_COLUMN) instanceof Long first
+                        && right.get(CONDITION_COLUMN) instanceof Long second
+                        && first < second);
+    }
+}
