@@ -8,7 +8,11 @@ import org.skyshard.cli.benchmark.BenchmarkCommand;
 import org.skyshard.cli.cluster.ClusterCommand;
 import org.skyshard.cli.cluster.CredentialsCommand;
 import org.skyshard.cli.cluster.MetadataCommand;
+import org.skyshard.cli.job.JobCommand;
 import org.skyshard.cli.node.NodeCommand;
+import org.skyshard.cli.query.QueryCommand;
+import org.skyshard.cli.query.UserCommand;
+import org.skyshard.cli.release.ReleaseCommand;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import picocli.CommandLine;
@@ -28,7 +32,11 @@ public final class Main {
             .put("demo", () -> new DemoCommand())
             .put("cluster", () -> new ClusterCommand())
             .put("node", () -> new NodeCommand())
+            .put("release", () -> new ReleaseCommand())
+            .put("query", () -> new QueryCommand())
+            .put("job", () -> new JobCommand())
             .put("benchmark", () -> new BenchmarkCommand())
+            .put("user", () -> new UserCommand())
             .put("metadata", () -> new MetadataCommand())
             .put("credentials", () -> new CredentialsCommand())
             .buildOrThrow();

@@ -60,7 +60,7 @@ public record ClusterLayout(
         jvmOptions = List.copyOf(jvmOptions);
     }
 
-    static Optional<ClusterLayout> findLayout(Path directory) throws IOException {
+    public static Optional<ClusterLayout> findLayout(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         return Files.exists(file) ? Optional.of(JSON.readValue(file.toFile(), ClusterLayout.class)) : Optional.empty();
     }

@@ -10,6 +10,7 @@ import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.tap.TapServer;
 import org.skyshard.worker.WorkerNode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +69,7 @@ public final class NodeCommand {
             CoordinatorNode coordinator = new CoordinatorNode(runtime);
             components.accept(coordinator);
             coordinator.start();
+            components.accept(TapServer.start(runtime, coordinator));
             runtime.registerNode();
             components.accept(runtime::deregisterNode);
         });

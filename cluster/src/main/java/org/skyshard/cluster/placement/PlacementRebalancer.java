@@ -39,7 +39,7 @@ public final class PlacementRebalancer {
     private final int replicaCount;
     private final int[] slots;
     private final long[] storedBytes;
-    private boolean changed;
+    private long moveCount;
 
     private PlacementRebalancer(Placement current, long[] unitBytes, List<NodeInfo> eligible, Set<String> liveIds) {
         this.current = current;
@@ -74,7 +74,7 @@ public final class PlacementRebalancer {
                 assignSlot(unit * replicaCount + rank, newIndexes[current.getWorkerIndex(unit, rank)]);
             }
         }
-        changed = false;
+        moveCount = 0;
     }
 
     /**
@@ -95,8 +95,12 @@ public final class PlacementRebalancer {
         }
         PlacementRebalancer rebalancer = new PlacementRebalancer(current, unitBytes, eligible, liveIds);
         rebalancer.replaceEvacuatedWorkers(evacuatedIds);
-        rebalancer.fillUnderloadedWorkers();
-        return rebalancer.changed ? Optional.of(rebalancer.buildPlacement()) : Optional.empty();
+        long previousMoveCount;
+        do {
+            previousMoveCount = rebalancer.moveCount;
+            rebalancer.fillUnderloadedWorkers();
+        } while (rebalancer.moveCount > previousMoveCount);
+        return rebalancer.moveCount > 0 ? Optional.of(rebalancer.buildPlacement()) : Optional.empty();
     }
 
     /** Returns {@code target}, except that {@code incompleteUnits} keep their replicas from {@code current}. */
@@ -178,7 +182,7 @@ public final class PlacementRebalancer {
         }
     }
 
-    /** Each move lowers the larger of two loads, so repeated planning converges. */
+    /** Each move lowers the larger of two loads, so repeated calls converge. */
     private void fillUnderloadedWorkers() {
         double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
         int[] receivers = Arrays.stream(eligibleWorkers)
@@ -254,7 +258,7 @@ public final class PlacementRebalancer {
         }
         slots[slot] = worker;
         storedBytes[worker] += getSlotBytes(slot);
-        changed = true;
+        moveCount++;
     }
 
     private long getSlotBytes(int slot) {

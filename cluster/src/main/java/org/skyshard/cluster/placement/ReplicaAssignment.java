@@ -15,10 +15,20 @@ import org.skyshard.cluster.membership.NodeInfo;
 /**
  * The greedy assignment of units to copysets, and the ordering of each unit's replicas.
  *
- * <p>Units are taken largest first. Each goes to the least loaded worker, within that worker's least loaded copyset.
+ * <p>Units are taken largest first. Each goes to the least loaded worker, in the copyset whose members and which itself
+ * hold the fewest bytes. By the members' load alone, the same disjoint copysets would win every time.
  */
 final class ReplicaAssignment {
     private static final int SCATTER_WIDTH = 20;
+
+    private static final class Copyset {
+        final int[] members;
+        long bytes;
+
+        Copyset(int[] members) {
+            this.members = members;
+        }
+    }
 
     private final long[] unitBytes;
     private final List<NodeInfo> workers;
@@ -48,7 +58,7 @@ final class ReplicaAssignment {
     }
 
     Placement assignAllUnits() {
-        List<List<int[]>> copysetsByWorker = createCopysets();
+        List<List<Copyset>> copysetsByWorker = createCopysets();
         long[] storedBytes = new long[workers.size()];
         int[] workerIndexes = new int[unitBytes.length * replicaCount];
         for (int unit : sortUnitsBySize(unitBytes)) {
@@ -58,12 +68,13 @@ final class ReplicaAssignment {
                     leastLoaded = worker;
                 }
             }
-            int[] copyset = Collections.min(
+            Copyset copyset = Collections.min(
                     copysetsByWorker.get(leastLoaded),
-                    Comparator.comparingLong(members -> sumBytes(members, storedBytes)));
+                    Comparator.comparingLong(candidate -> sumBytes(candidate.members, storedBytes) + candidate.bytes));
+            copyset.bytes += Math.max(1, unitBytes[unit]);
             for (int rank = 0; rank < replicaCount; rank++) {
-                workerIndexes[unit * replicaCount + rank] = copyset[rank];
-                storedBytes[copyset[rank]] += Math.max(1, unitBytes[unit]);
+                workerIndexes[unit * replicaCount + rank] = copyset.members[rank];
+                storedBytes[copyset.members[rank]] += Math.max(1, unitBytes[unit]);
             }
         }
         ReplicaOrder.orderReplicas(unitBytes, workerIndexes, replicaCount, workers.size());
@@ -84,8 +95,8 @@ final class ReplicaAssignment {
     }
 
     /** Cuts seeded permutations of the workers into groups whose members are in distinct failure domains. */
-    private List<List<int[]>> createCopysets() {
-        List<List<int[]>> copysetsByWorker = new ArrayList<>();
+    private List<List<Copyset>> createCopysets() {
+        List<List<Copyset>> copysetsByWorker = new ArrayList<>();
         workers.forEach(_ -> copysetsByWorker.add(new ArrayList<>()));
         List<Integer> permutation =
                 new ArrayList<>(IntStream.range(0, workers.size()).boxed().toList());
@@ -96,8 +107,8 @@ final class ReplicaAssignment {
             boolean[] grouped = new boolean[workers.size()];
             for (int start = 0; start < permutation.size(); start++) {
                 if (!grouped[permutation.get(start)]) {
-                    int[] copyset = takeCopyset(permutation, start, grouped);
-                    for (int member : copyset) {
+                    Copyset copyset = new Copyset(takeCopyset(permutation, start, grouped));
+                    for (int member : copyset.members) {
                         copysetsByWorker.get(member).add(copyset);
                     }
                 }

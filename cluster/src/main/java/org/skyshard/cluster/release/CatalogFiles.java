@@ -37,7 +37,7 @@ final class CatalogFiles {
     }
 
     static String getPlacementDirectory(String releaseDirectory) {
-        return releaseDirectory + "/placements";
+        return releaseDirectory + "/.placements";
     }
 
     static boolean isCatalogFile(ReleaseRecord release, String name) {
@@ -78,7 +78,7 @@ final class CatalogFiles {
     }
 
     FileReferenceMessage writeManifest(ReleaseManifest manifest) {
-        return writeFile(manifest.getDirectory() + "/manifests/" + manifest.getHash(), manifest.toBytes());
+        return writeFile(manifest.getDirectory() + "/.manifests/" + manifest.getHash(), manifest.toBytes());
     }
 
     FileReferenceMessage writePlacement(String releaseDirectory, Placement placement) {

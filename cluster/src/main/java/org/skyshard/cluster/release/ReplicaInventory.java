@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -96,27 +98,32 @@ final class ReplicaInventory {
         services.fetcher().fetchFile(file, sources, throttle);
     }
 
-    /** Returns the units that are stored here, wholly or in part, but assigned to other workers. */
-    List<Integer> findSurplusUnits() {
+    /**
+     * Deletes the files that are not in the manifest, which the load left behind, and returns the units that are stored
+     * here but assigned to other workers.
+     */
+    List<Integer> sweepDirectory() {
         Path root = services.files().resolvePath("");
         Set<String> unassignedNames;
         try (Stream<Path> paths = Files.walk(root.resolve(release.getDirectory()))) {
             unassignedNames = paths.filter(Files::isRegularFile)
                     .map(path -> root.relativize(path).toString())
                     .filter(name -> !entriesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name))
-                    .collect(Collectors.toSet());
+                    .collect(Collectors.toCollection(HashSet::new));
         } catch (NoSuchFileException _) {
             return List.of();
-        } catch (IOException failure) {
+        } catch (IOException | UncheckedIOException failure) {
             throw SkyshardException.classify(failure);
         }
-        return unassignedNames.isEmpty()
-                ? List.of()
-                : IntStream.range(0, manifest.getUnitCount())
-                        .filter(unit -> manifest.getUnitFiles(unit).stream()
-                                .anyMatch(file -> unassignedNames.contains(file.name())))
-                        .boxed()
-                        .toList();
+        List<Integer> surplusUnits = new ArrayList<>();
+        for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
+            if (unassignedNames.removeAll(
+                    manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
+                surplusUnits.add(unit);
+            }
+        }
+        unassignedNames.forEach(services.files()::deleteByPrefix);
+        return surplusUnits;
     }
 
     /** Deletes a surplus unit if all its assigned replicas are live and have its files; returns whether it did. */

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,7 +190,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
             ReplicaInventory inventory = new ReplicaInventory(services, catalogFiles, release);
             replicasByHash.put(
                     release.getManifestHash(),
-                    new ReleaseReplicas(inventory, new ArrayList<>(inventory.findSurplusUnits()), System.nanoTime()));
+                    new ReleaseReplicas(inventory, inventory.sweepDirectory(), System.nanoTime()));
             catalogFiles.deleteOldPlacements(release);
             return true;
         } catch (SkyshardException failure) {

@@ -1,0 +1,121 @@
+package org.skyshard.cluster.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+class ReplicatedFilesTest {
+    private final byte[] data = new byte[20_000_001];
+    private InProcessCluster cluster;
+    private ClusterRuntime coordinator;
+    private ReplicatedFiles files;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        new Random(1).nextBytes(data);
+        cluster = new InProcessCluster(directory, Map.of());
+        coordinator = cluster.startNode("coordinator-0");
+        cluster.startWorkers(4);
+        files = coordinator.getReplicatedFiles();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void readsAndRepairsWithOneIntactReplica() throws IOException {
+        FileReference reference = FileReference.parseBytes(
+                files.writeFile("results/a/part", data, 3).toBytes());
+        assertThat(reference.holderIds()).hasSize(3);
+        assertThat(files.repairFile(reference, 3)).isEqualTo(reference);
+        cluster.stopNode(reference.holderIds().get(0));
+        cluster.corruptFile(reference.holderIds().get(1), "results/a/part");
+        assertThat(Arrays.mismatch(files.readFile(reference), data)).isEqualTo(-1);
+
+        FileReference repaired = files.repairFile(reference, 3);
+        assertThat(repaired.holderIds())
+                .hasSize(3)
+                .allSatisfy(id -> assertThat(cluster.getNode(id).getFileStore().computeFileInfo("results/a/part"))
+                        .isEqualTo(reference.file()));
+        for (String id : repaired.holderIds()) {
+            cluster.corruptFile(id, "results/a/part");
+        }
+        assertThatThrownBy(() -> files.readFile(repaired)).hasMessageContainingAll("results/a/part", "damaged");
+        assertThat(files.deleteByPrefix("results/a")).isTrue();
+        assertThat(cluster.getNode(repaired.holderIds().getFirst())
+                        .getFileStore()
+                        .listDirectory("results"))
+                .isEmpty();
+    }
+
+    @Test
+    void resumesStreamOnAnotherHolder() throws IOException {
+        FileReference reference = files.writeFile("part", data, 4);
+        try (InputStream input = files.openFile(reference)) {
+            ByteArrayOutputStream received = new ByteArrayOutputStream();
+            received.write(input.readNBytes(1000));
+            // Only the stream in progress has the file open, so every holder is truncated to break it.
+            for (String id : reference.holderIds()) {
+                FileStore store = cluster.getNode(id).getFileStore();
+                try (FileChannel previous = FileChannel.open(store.resolvePath("part"), StandardOpenOption.WRITE)) {
+                    store.writeFile("part", data);
+                    previous.truncate(0);
+                }
+            }
+            input.transferTo(received);
+            assertThat(Arrays.mismatch(received.toByteArray(), data)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void refusesSingleReplicaInMultiWorkerCluster() {
+        cluster.stopNode("worker-0");
+        cluster.stopNode("worker-1");
+        assertThat(files.readFile(files.writeFile("empty", new byte[0], 3))).isEmpty();
+        cluster.stopNode("worker-2");
+        assertThatThrownBy(() -> files.writeFile("part", new byte[1], 3))
+                .hasMessageContaining("only 1 of 3 failure domains");
+    }
+
+    @Test
+    void transfersRangesAndErrorCodes() throws IOException {
+        NodeInfo worker = cluster.getNode("worker-0").getLocalNode();
+        RemoteFiles remoteFiles = coordinator.getRemoteFiles();
+        remoteFiles.putFile(worker, "part", data);
+        try (InputStream range = remoteFiles.openRange(worker, "part", 5, 300_000);
+                InputStream missing = remoteFiles.openRange(worker, "absent", 0, -1)) {
+            assertThat(range.readAllBytes()).isEqualTo(Arrays.copyOfRange(data, 5, 300_005));
+            assertThatThrownBy(missing::read)
+                    .isInstanceOfSatisfying(
+                            SkyshardException.class,
+                            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
+        }
+        assertThatThrownBy(() -> remoteFiles.putFile(worker, "../outside", data))
+                .hasMessageContaining("outside the file store");
+        NodeInfo formerOwnerOfAddress = NodeInfo.fromMessage(
+                worker.toMessage().toBuilder().setId("worker-9").build());
+        assertThatThrownBy(() -> coordinator.fetchCounters(formerOwnerOfAddress))
+                .hasMessageContaining("expected node worker-9");
+        assertThat(coordinator.fetchCounters(worker).get("cpu_nanos")).isPositive();
+    }
+}

@@ -1,0 +1,164 @@
+package org.skyshard.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.proto.MemberPhase;
+
+/** Member 2 is down, members 0 and 1 acknowledge a write and stop, and member 1 returns with an old or empty disk. */
+class MemberRestartTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final String addresses = MemberAddress.allocateLocalAddresses(3);
+    private final Map<Integer, MetadataMember> members = new HashMap<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopAllMembers() {
+        members.values().forEach(MetadataMember::close);
+        members.clear();
+    }
+
+    private MemberConfiguration configureMember(int index) {
+        return MemberConfiguration.createLocal(addresses, index, directory.resolve("member-" + index));
+    }
+
+    private void startMembers(int... indexes) throws IOException {
+        for (int index : indexes) {
+            members.put(index, new MetadataMember(configureMember(index)));
+        }
+    }
+
+    private void awaitQuorum() {
+        await().atMost(TIMEOUT).until(() -> members.values().stream().allMatch(MetadataMember::isServing));
+    }
+
+    private ZooKeeperStore connectToMember(int index) {
+        ZooKeeperStore store = new ZooKeeperStore(addresses.split(",")[index], Duration.ofSeconds(10), null);
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+        return store;
+    }
+
+    private void createEntry(int index, String path) {
+        try (ZooKeeperStore store = connectToMember(index)) {
+            store.commit(new MetadataOperation.Create(path, new byte[0]));
+        }
+    }
+
+    private List<String> listJobs(int index) {
+        try (ZooKeeperStore store = connectToMember(index)) {
+            return store.listChildren("/jobs");
+        }
+    }
+
+    private static void copyTree(Path source, Path destination) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, destination.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    private void acknowledgeWriteAndLoseDisk(boolean restoreOldCopy) throws IOException {
+        Path memberDirectory = configureMember(1).dataDirectory();
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        createEntry(1, "/jobs/old");
+        assertThat(listJobs(2)).containsExactly("old");
+        copyTree(memberDirectory.resolve("current"), directory.resolve("old-copy"));
+        members.remove(2).close();
+        createEntry(0, "/jobs/new");
+        stopAllMembers();
+        LocalFileStore.deleteTree(memberDirectory);
+        if (restoreOldCopy) {
+            Files.move(
+                    directory.resolve("old-copy"),
+                    Files.createDirectories(memberDirectory).resolve("current"));
+        }
+    }
+
+    @Test
+    void unguardedZooKeeperLosesAcknowledgedWrite() throws IOException {
+        acknowledgeWriteAndLoseDisk(true);
+        try (EmbeddedZooKeeper _ = new EmbeddedZooKeeper(
+                        configureMember(1), configureMember(1).dataDirectory().resolve("current"));
+                EmbeddedZooKeeper _ = new EmbeddedZooKeeper(
+                        configureMember(2), configureMember(2).dataDirectory().resolve("current"))) {
+            assertThat(listJobs(1)).containsExactly("old");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForNewestLog(boolean restoreOldCopy) throws IOException {
+        acknowledgeWriteAndLoseDisk(restoreOldCopy);
+        startMembers(1, 2);
+        await().during(Duration.ofSeconds(2))
+                .until(() -> members.values().stream()
+                        .allMatch(member -> member.getState().getPhase() == MemberPhase.MEMBER_PHASE_WAITING));
+        startMembers(0);
+        awaitQuorum();
+        for (int index = 0; index < 3; index++) {
+            assertThat(listJobs(index)).containsExactly("new", "old");
+        }
+    }
+
+    @Test
+    void startsWithoutLostMemberOnlyWhenForced() throws IOException {
+        acknowledgeWriteAndLoseDisk(false);
+        startMembers(0, 1);
+        try (MemberClient client = new MemberClient(MemberAddress.parseAddresses(addresses), null)) {
+            client.forceStart();
+        }
+        awaitQuorum();
+        assertThat(listJobs(1)).containsExactly("new", "old");
+    }
+
+    @Test
+    void replacesMemberAndRestoresBackup() throws IOException {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        createEntry(0, "/jobs/first");
+        members.remove(1).close();
+        LocalFileStore.deleteTree(configureMember(1).dataDirectory());
+        createEntry(0, "/jobs/second");
+        startMembers(1);
+        awaitQuorum();
+        assertThat(listJobs(1)).containsExactly("first", "second");
+
+        Path backup = directory.resolve("backup.zip");
+        try (MemberClient client = new MemberClient(MemberAddress.parseAddresses(addresses), null);
+                OutputStream output = Files.newOutputStream(backup)) {
+            client.writeBackup(output);
+        }
+        createEntry(0, "/jobs/third");
+        stopAllMembers();
+        MemberStorage storage = new MemberStorage(configureMember(2).dataDirectory());
+        assertThatThrownBy(() -> storage.restoreBackup(backup)).hasMessageContaining("restore into an empty directory");
+        for (int index = 0; index < 3; index++) {
+            LocalFileStore.deleteTree(configureMember(index).dataDirectory());
+        }
+        storage.restoreBackup(backup);
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        assertThat(listJobs(0)).containsExactly("first", "second");
+    }
+}

@@ -1,0 +1,63 @@
+package org.skyshard.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberState;
+
+class StartupPolicyTest {
+    private static MemberState createState(MemberPhase phase, long epoch, long lastZxid) {
+        return MemberState.newBuilder()
+                .setPhase(phase)
+                .setEpoch(epoch)
+                .setLastZxid(lastZxid)
+                .build();
+    }
+
+    @Test
+    void startsBareQuorumThatContainsNewestLogInAnyOrder() {
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            int memberCount = 1 + 2 * random.nextInt(3);
+            List<MemberState> states = new ArrayList<>();
+            int runningCount = random.nextInt(memberCount / 2 + 1);
+            for (int index = 0; index < memberCount; index++) {
+                states.add(createState(
+                        index < runningCount ? MemberPhase.MEMBER_PHASE_ELECTING : MemberPhase.MEMBER_PHASE_WAITING,
+                        random.nextInt(3),
+                        random.nextInt(4)));
+            }
+            Collections.shuffle(states, random);
+            for (int step = 0; step < 200; step++) {
+                int index = random.nextInt(memberCount);
+                if (StartupPolicy.chooseAction(index, states, false) == StartupPolicy.Action.VOTE) {
+                    states.set(
+                            index,
+                            states.get(index).toBuilder()
+                                    .setPhase(MemberPhase.MEMBER_PHASE_ELECTING)
+                                    .build());
+                }
+            }
+            List<MemberState> voters = states.stream()
+                    .filter(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_ELECTING)
+                    .toList();
+            assertThat(voters).as("seed %d", seed).hasSize(memberCount / 2 + 1);
+            assertThat(Collections.max(voters, StartupPolicy.LOG_ORDER))
+                    .usingComparator(StartupPolicy.LOG_ORDER)
+                    .isEqualTo(Collections.max(states, StartupPolicy.LOG_ORDER));
+        }
+    }
+
+    @Test
+    void doesNotReplaceUnreadableDataByEmptyCluster() {
+        MemberState damaged = createState(MemberPhase.MEMBER_PHASE_WAITING, -1, -1).toBuilder()
+                .setDamaged(true)
+                .build();
+        assertThat(StartupPolicy.chooseAction(0, List.of(damaged), false)).isEqualTo(StartupPolicy.Action.WAIT);
+    }
+}

@@ -1,0 +1,297 @@
+package org.skyshard.cluster.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.PlacementPlanner;
+import org.skyshard.cluster.proto.LeaseRecord;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.ChunkEntry;
+import org.skyshard.storage.ChunkTableEntry;
+import org.skyshard.storage.FileEntry;
+import org.skyshard.storage.ManifestEntry;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.TableEntry;
+
+class ReleaseCatalogTest {
+    private static final int UNIT_COUNT = 24;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private InProcessCluster cluster;
+    private ReleaseCatalog catalog;
+    private ReleaseCatalog otherCatalog;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(
+                directory,
+                Map.of(
+                        "repair.delay",
+                        "3s",
+                        "repair.deletion_delay",
+                        "0s",
+                        "release.lease",
+                        "2s",
+                        "scrub.interval",
+                        "500ms"));
+        catalog = cluster.startNode("coordinator-0").getReleaseCatalog();
+        otherCatalog = cluster.startNode("coordinator-1").getReleaseCatalog();
+        cluster.startWorkers(4);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    private FileEntry writeFile(String workerId, String directory, String name) {
+        FileInfo file = cluster.getNode(workerId)
+                .getFileStore()
+                .writeFile(directory + "/" + name, (directory + name).repeat(50).getBytes(StandardCharsets.UTF_8));
+        return FileEntry.newBuilder()
+                .setName(name)
+                .setSize(file.sizeBytes())
+                .setChecksum(file.checksum())
+                .build();
+    }
+
+    /** Writes each file on one worker only, and stages the release. */
+    private ReleaseManifest loadRelease(String name) {
+        String directory = catalog.beginLoad(name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0]))
+                .directory();
+        Placement placement = PlacementPlanner.createPlacement(new long[UNIT_COUNT], catalog.getPlacementWorkers(), 3);
+        ManifestEntry.Builder entry = ManifestEntry.newBuilder()
+                .setFormatVersion(ReleaseManifest.FORMAT_VERSION)
+                .setName(name)
+                .setDirectory(directory)
+                .addTables(TableEntry.newBuilder()
+                        .setName("visit")
+                        .setKind("REPLICATED")
+                        .setReplicatedFile(writeFile("worker-1", directory, "visit")));
+        for (int unit = 0; unit < UNIT_COUNT; unit++) {
+            FileEntry file = writeFile(placement.getReplicas(unit).getFirst(), directory, "chunk-" + (100 + unit));
+            entry.addChunks(ChunkEntry.newBuilder()
+                    .setId(unit)
+                    .addTables(ChunkTableEntry.newBuilder().setRows(file))
+                    .build()
+                    .toByteString());
+        }
+        writeFile("worker-1", directory, "temporary");
+        ReleaseManifest manifest = ReleaseManifest.parse(entry.build().toByteArray());
+        catalog.stageRelease(manifest, placement);
+        return manifest;
+    }
+
+    private Placement getPlacement(ReleaseManifest manifest) {
+        try (PinnedRelease pin = otherCatalog.pinReleaseByHash(manifest.getHash())) {
+            return pin.getPlacement();
+        }
+    }
+
+    /** Asserts that exactly these workers are in the placement, and that each stores exactly its intact files. */
+    private void assertReplicas(ReleaseManifest manifest, String... workerIds) {
+        Placement placement = getPlacement(manifest);
+        assertThat(placement.getWorkerIds()).containsExactly(workerIds);
+        for (String workerId : workerIds) {
+            FileStore store = cluster.getNode(workerId).getFileStore();
+            List<FileInfo> expected = Stream.concat(
+                            manifest.getReplicatedFiles().stream(),
+                            Arrays.stream(placement.findUnits(workerId))
+                                    .boxed()
+                                    .flatMap(unit -> manifest.getUnitFiles(unit).stream()))
+                    .map(CatalogFiles::describeFile)
+                    .toList();
+            assertThat(store.listDirectory(manifest.getDirectory()).stream()
+                            .map(name -> manifest.getDirectory() + "/" + name)
+                            .filter(store::containsFile)
+                            .map(store::computeFileInfo))
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    private void awaitReplicas(ReleaseManifest manifest, String... workerIds) {
+        await().atMost(TIMEOUT)
+                .ignoreException(SkyshardException.class)
+                .untilAsserted(() -> assertReplicas(manifest, workerIds));
+    }
+
+    private static String getCurrentName(ReleaseCatalog catalog) {
+        try (PinnedRelease pin = catalog.pinRelease(null)) {
+            return pin.getManifest().getName();
+        }
+    }
+
+    @Test
+    void neverDefaultsToOldReleaseOnceNewOneWasSeen() throws Exception {
+        loadRelease("r0");
+        assertThatThrownBy(() -> otherCatalog.pinRelease("r0")).hasMessageContaining("no published release");
+        catalog.publishRelease("r0");
+        AtomicInteger newestSeen = new AtomicInteger();
+        AtomicBoolean finished = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<?>> readers = Stream.of(catalog, otherCatalog)
+                    .<Future<?>>map(reader -> executor.submit(() -> {
+                        while (!finished.get()) {
+                            int seenBefore = newestSeen.get();
+                            int current =
+                                    Integer.parseInt(getCurrentName(reader).substring(1));
+                            assertThat(current).isGreaterThanOrEqualTo(seenBefore);
+                            newestSeen.accumulateAndGet(current, Math::max);
+                            LockSupport.parkNanos(20_000);
+                        }
+                    }))
+                    .toList();
+            try {
+                for (int number = 1; number <= 5; number++) {
+                    loadRelease("r" + number);
+                    catalog.publishRelease("r" + number);
+                    assertThat(getCurrentName(otherCatalog)).isEqualTo("r" + number);
+                }
+            } finally {
+                finished.set(true);
+            }
+            for (Future<?> reader : readers) {
+                reader.get();
+            }
+        }
+    }
+
+    @Test
+    void publishWaitsForExpiryOfSilentLease() {
+        loadRelease("dr1");
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        String leasePath = LeaseTable.LEASES_PATH + "/paused";
+        metadata.commit(new MetadataOperation.Create(
+                leasePath,
+                LeaseRecord.newBuilder().setDurationMillis(1500).build().toByteArray()));
+        catalog.publishRelease("dr1");
+        assertThat(metadata.getValue(leasePath)).isEmpty();
+    }
+
+    @Test
+    void dropWaitsForQueryAndJobPins() {
+        ReleaseManifest manifest = loadRelease("dr1");
+        catalog.publishRelease("dr1");
+        MetadataStore metadata = cluster.getNode("coordinator-1").getMetadataStore();
+        try (PinnedRelease _ = otherCatalog.pinRelease(null)) {
+            assertThat(catalog.dropRelease("dr1", Duration.ofMillis(500))).isFalse();
+            assertThatThrownBy(() -> otherCatalog.pinRelease("dr1")).hasMessageContaining("no published release");
+            metadata.commit(otherCatalog.createPinOperations(manifest.getHash(), "job"));
+        }
+        assertThat(catalog.dropRelease("dr1", Duration.ofSeconds(1))).isFalse();
+        assertReplicas(manifest, "worker-0", "worker-1", "worker-2", "worker-3");
+
+        cluster.stopNode("worker-3");
+        metadata.commit(otherCatalog.createUnpinOperations(manifest.getHash(), "job"));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                cluster.getNode("worker-0").getFileStore().listDirectory("releases"))
+                        .isEmpty());
+        assertThatThrownBy(() -> metadata.commit(otherCatalog.createPinOperations(manifest.getHash(), "late")))
+                .isInstanceOf(CommitConflictException.class);
+        assertThat(cluster.startNode("worker-3").getFileStore().listDirectory("releases"))
+                .isEmpty();
+        assertThat(loadRelease("dr1").getHash()).isNotEqualTo(manifest.getHash());
+    }
+
+    @Test
+    void resumesLoadAndKeepsDirectoriesWithoutTombstone() {
+        catalog.beginLoad("dr1", new LoadRecord("releases/first", new byte[] {7}));
+        assertThat(otherCatalog
+                        .beginLoad("dr1", new LoadRecord("releases/second", new byte[0]))
+                        .data())
+                .containsExactly(7);
+        assertThatThrownBy(() -> catalog.publishRelease("dr1")).hasMessageContaining("LOADING");
+        writeFile("worker-0", "releases/first", "chunk");
+        writeFile("worker-0", "releases/unknown", "chunk");
+        assertThat(catalog.dropRelease("dr1", TIMEOUT)).isTrue();
+        await().untilAsserted(() -> assertThat(
+                        cluster.getNode("worker-0").getFileStore().listDirectory("releases"))
+                .containsExactly("unknown"));
+    }
+
+    @Test
+    void repairsDamagedAndWipedWorkers() throws IOException {
+        ReleaseManifest manifest = loadRelease("dr1");
+        awaitReplicas(manifest, "worker-0", "worker-1", "worker-2", "worker-3");
+        assertThat(catalog.verifyRelease("dr1")).isEmpty();
+        cluster.corruptFile(
+                getPlacement(manifest).getReplicas(0).getFirst(),
+                manifest.getUnitFiles(0).getFirst().name());
+        awaitReplicas(manifest, "worker-0", "worker-1", "worker-2", "worker-3");
+
+        cluster.wipeNode("worker-2");
+        assertThat(cluster.startNode("worker-2").getCounters().createSnapshot().get("repaired_files"))
+                .isPositive();
+        awaitReplicas(manifest, "worker-0", "worker-1", "worker-2", "worker-3");
+
+        for (String workerId : getPlacement(manifest).getReplicas(1)) {
+            cluster.getNode(workerId)
+                    .getFileStore()
+                    .deleteByPrefix(manifest.getUnitFiles(1).getFirst().name());
+        }
+        assertThat(catalog.verifyRelease("dr1"))
+                .hasSize(3)
+                .allSatisfy(problem -> assertThat(problem).contains("chunk-101", "cannot be repaired"));
+    }
+
+    @Test
+    void replacesLostWorkerAndMovesReplicasToAddedAndFromDrainedWorkers() {
+        ReleaseManifest manifest = loadRelease("dr1");
+        cluster.stopNode("worker-0");
+        awaitReplicas(manifest, "worker-1", "worker-2", "worker-3");
+        cluster.startNode("worker-4");
+        awaitReplicas(manifest, "worker-1", "worker-2", "worker-3", "worker-4");
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            administration.setDraining("worker-1", true);
+            awaitReplicas(manifest, "worker-2", "worker-3", "worker-4");
+            await().untilAsserted(() -> assertThat(administration
+                            .fetchReplicationReport()
+                            .getReleases(0)
+                            .getUnderReplicatedUnitCount())
+                    .isZero());
+        }
+    }
+
+    @Test
+    void servesNamedReleaseWithoutQuorum() {
+        loadRelease("dr1");
+        catalog.publishRelease("dr1");
+        assertThat(getCurrentName(catalog)).isEqualTo("dr1");
+        cluster.stopMetadata();
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(() -> getCurrentName(catalog))
+                        .hasMessageContaining("without a metadata quorum"));
+        try (PinnedRelease pin = catalog.pinRelease("dr1")) {
+            assertThat(pin.getPlacement().getUnitCount()).isEqualTo(UNIT_COUNT);
+        }
+    }
+}
