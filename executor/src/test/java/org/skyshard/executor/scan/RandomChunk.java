@@ -1,0 +1,179 @@
+package org.skyshard.executor.scan;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.MemoryTableData;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.expression.RandomExpressions;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.ValueType;
+
+/**
+ * One chunk with a parent, a child and a replicated table, all with the same column types. Column 0 is the parent ID,
+ * and column 1 is the replicated table's key. Stage 0's output is the replicated table, and stage 1's is the child
+ * table in partitions by row number.
+ */
+final class RandomChunk implements ChunkData, FragmentContext {
+    static final String PARENT = "parent";
+    static final String CHILD = "child";
+    static final String DIMENSION = "dimension";
+    static final int PARTITION_COUNT = 3;
+    static final List<ValueType> TYPES = Stream.concat(
+                    Stream.of(ValueType.BIGINT, ValueType.INTEGER), RandomExpressions.TYPES.stream())
+            .toList();
+    private static final List<DataType> DATA_TYPES =
+            TYPES.stream().map(PlanTypes::toDataType).toList();
+
+    final Map<String, List<List<Object>>> rows =
+            Map.of(PARENT, new ArrayList<>(), CHILD, new ArrayList<>(), DIMENSION, new ArrayList<>());
+    /** The number of values read from each table and column. */
+    final Map<String, Integer> readCounts = new HashMap<>();
+
+    String corruptColumn = "";
+    private final int[] childOffsets;
+    private final Map<String, TableData> tables = new HashMap<>();
+    private final MemoryBudget memory = new MemoryBudget(Long.MAX_VALUE, null);
+    private final RandomExpressions values;
+
+    RandomChunk(Random random, int parentCount) {
+        values = new RandomExpressions(random, TYPES);
+        childOffsets = new int[parentCount + 1];
+        for (int parent = 0; parent < parentCount; parent++) {
+            addRow(PARENT, 3L * parent, values.createValue(ValueType.INTEGER));
+            int childCount = parent == 1000 ? 4200 : random.nextInt(parentCount > 1000 ? 2 : 70);
+            for (int child = 0; child < childCount; child++) {
+                addRow(CHILD, 3L * parent, values.createValue(ValueType.INTEGER));
+            }
+            childOffsets[parent + 1] = rows.get(CHILD).size();
+        }
+        for (int orphan = random.nextInt(12); orphan > 0; orphan--) {
+            addRow(CHILD, orphan > 3 ? -orphan / 2L : null, values.createValue(ValueType.INTEGER));
+        }
+        // Keys are consecutive, dense, sparse, or duplicated.
+        int keyLayout = random.nextInt(4);
+        for (int row = 0; row < 25; row++) {
+            int key = keyLayout == 3 ? row / 2 : keyLayout == 2 ? row * row - 9 : row * (keyLayout + 1) - 5;
+            addRow(DIMENSION, (long) row, keyLayout == 1 && row == 7 ? null : key);
+        }
+        rows.forEach((name, tableRows) -> tables.put(name, createTable(name, tableRows)));
+    }
+
+    static PlanNode createScan(String table) {
+        return PlanNode.newBuilder()
+                .addAllOutputTypes(TYPES)
+                .setScan(Scan.newBuilder()
+                        .setTable(table)
+                        .setSource(table.equals(DIMENSION) ? Scan.Source.REPLICATED : Scan.Source.SLICE)
+                        .addAllColumns(IntStream.range(0, TYPES.size()).boxed().toList()))
+                .build();
+    }
+
+    List<List<Object>> getStageRows(int stageId) {
+        return rows.get(stageId == 0 ? DIMENSION : CHILD);
+    }
+
+    @Override
+    public TableData getTable(String table) {
+        return tables.get(table);
+    }
+
+    @Override
+    public TableData getOverlap(String table) {
+        return new MemoryTableData(DATA_TYPES, List.of());
+    }
+
+    @Override
+    public int[] getChildOffsets(String childTable) {
+        return childOffsets;
+    }
+
+    @Override
+    public <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
+        return supplier.get();
+    }
+
+    @Override
+    public boolean isGatherOutput(int stageId) {
+        return stageId == 0;
+    }
+
+    @Override
+    public int getIdColumn(String table) {
+        return 0;
+    }
+
+    @Override
+    public MemoryBudget getMemory() {
+        return memory;
+    }
+
+    @Override
+    public Path createSpillFile() {
+        throw new AssertionError("memory is unlimited");
+    }
+
+    @Override
+    public void reserveDisk(long bytes) {}
+
+    @Override
+    public void checkCancelled() {}
+
+    @Override
+    public BatchSource openInput(int stageId, int partition) {
+        readCounts.merge("stage " + stageId, 1, Integer::sum);
+        List<List<Object>> all = getStageRows(stageId);
+        List<List<Object>> selected = IntStream.range(0, all.size())
+                .filter(row -> stageId == 0 ? partition == 0 : row % PARTITION_COUNT == partition)
+                .mapToObj(all::get)
+                .toList();
+        return BatchSource.of(List.of(Batches.fromRows(DATA_TYPES, selected)));
+    }
+
+    private void addRow(String table, Long id, Object key) {
+        List<Object> row = new ArrayList<>();
+        row.add(id);
+        row.add(key);
+        RandomExpressions.TYPES.forEach(type -> row.add(values.createValue(type)));
+        rows.get(table).add(row);
+    }
+
+    private TableData createTable(String name, List<List<Object>> tableRows) {
+        TableData data = new MemoryTableData(DATA_TYPES, List.of(Batches.fromRows(DATA_TYPES, tableRows)));
+        return new TableData() {
+            @Override
+            public int getRowCount() {
+                return data.getRowCount();
+            }
+
+            @Override
+            public ColumnReader openColumn(int columnIndex) {
+                String column = name + "." + columnIndex;
+                return (firstRow, rowCount) -> {
+                    if (column.equals(corruptColumn)) {
+                        throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot read " + column);
+                    }
+                    readCounts.merge(column, rowCount, Integer::sum);
+                    return data.openColumn(columnIndex).read(firstRow, rowCount);
+                };
+            }
+        };
+    }
+}

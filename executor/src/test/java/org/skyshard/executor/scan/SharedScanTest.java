@@ -1,0 +1,296 @@
+package org.skyshard.executor.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.skyshard.executor.expression.Expressions.createCall;
+import static org.skyshard.executor.expression.Expressions.createCast;
+import static org.skyshard.executor.expression.Expressions.createColumn;
+import static org.skyshard.executor.expression.Expressions.createTest;
+import static org.skyshard.executor.scan.Plans.createFilter;
+import static org.skyshard.executor.scan.Plans.createJoin;
+import static org.skyshard.executor.scan.Plans.createKeys;
+import static org.skyshard.executor.scan.Plans.createProject;
+import static org.skyshard.executor.scan.RandomChunk.CHILD;
+import static org.skyshard.executor.scan.RandomChunk.DIMENSION;
+import static org.skyshard.executor.scan.RandomChunk.PARENT;
+import static org.skyshard.executor.scan.RandomChunk.createScan;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.Fragment;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.Fragments;
+import org.skyshard.executor.SharedScan;
+import org.skyshard.executor.expression.RandomExpressions;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageInput;
+import org.skyshard.plan.ValueType;
+
+class SharedScanTest {
+    private static final Expression ID = createColumn(0, ValueType.BIGINT);
+    private static final Expression FLAG = createColumn(2, ValueType.BOOLEAN);
+    private static final Expression TEXT = createColumn(7, ValueType.VARCHAR);
+
+    /** A prepared fragment with one instance and its output. */
+    private record Query(PlanNode root, Fragment fragment, FragmentInstance instance, List<List<Object>> output) {
+        static Query start(RandomChunk chunk, Stage.Kind kind, PlanNode root) {
+            Stage stage = Stage.newBuilder()
+                    .setKind(kind)
+                    .setSliceTable(PARENT)
+                    .setRoot(root)
+                    .build();
+            Fragment fragment = Fragments.compile(stage, chunk);
+            try {
+                fragment.prepare();
+            } catch (SkyshardException failure) {
+                fragment.close();
+                throw failure;
+            }
+            List<List<Object>> output = new ArrayList<>();
+            return new Query(
+                    root,
+                    fragment,
+                    fragment.createInstance((_, batch) -> output.addAll(Batches.toRows(batch))),
+                    output);
+        }
+
+        void verifyOutput(List<List<Object>> expectedRows) {
+            String description = Plans.describePlan(root);
+            assertThat(instance.getFailure()).as("%s", description).isNull();
+            instance.flush();
+            Multiset<List<Object>> actual = normalizeRows(output);
+            Multiset<List<Object>> expected = normalizeRows(expectedRows);
+            assertThat(Multisets.difference(expected, actual).stream().limit(2))
+                    .as("missing rows of %s", description)
+                    .isEmpty();
+            assertThat(Multisets.difference(actual, expected).stream().limit(2))
+                    .as("extra rows of %s", description)
+                    .isEmpty();
+        }
+
+        void close() {
+            instance.close();
+            fragment.close();
+        }
+    }
+
+    /** Generates plans over the chunk's tables. Plans with the same input types share subexpressions. */
+    private record RandomPlans(Random random, Map<List<ValueType>, RandomExpressions> generators) {
+        PlanNode createPlan() {
+            PlanNode input = switch (random.nextInt(9)) {
+                case 0 -> createTable(PARENT);
+                case 1, 2 -> createTable(CHILD);
+                case 3, 4 -> joinInputs(createTable(CHILD), createTable(PARENT), 0);
+                case 5 -> joinInputs(createTable(random.nextBoolean() ? CHILD : PARENT), createTable(DIMENSION), 1);
+                case 6 -> joinInputs(joinInputs(createTable(CHILD), createTable(DIMENSION), 1), createTable(PARENT), 0);
+                case 7 -> joinInputs(createTable(PARENT), createTable(random.nextBoolean() ? CHILD : PARENT), 0);
+                default -> Plans.createUnion(addFilter(createScan(CHILD)), addFilter(createScan(PARENT)));
+            };
+            return addProject(addFilter(input), List.of());
+        }
+
+        PlanNode createTable(String table) {
+            PlanNode filtered = addFilter(createScan(table));
+            return random.nextInt(4) > 0
+                    ? filtered
+                    : addProject(filtered, List.of(ID, createColumn(1, ValueType.INTEGER), FLAG));
+        }
+
+        PlanNode joinInputs(PlanNode left, PlanNode right, int keyColumn) {
+            JoinType type = List.of(JoinType.INNER, JoinType.INNER, JoinType.LEFT, JoinType.SEMI, JoinType.ANTI)
+                    .get(random.nextInt(5));
+            Join.Builder join = createKeys(type, keyColumn, keyColumn).setParentKey(keyColumn == 0);
+            if (random.nextInt(5) == 0) {
+                join.addLeftKeys(2).addRightKeys(2).addNullsEqual(random.nextBoolean());
+            }
+            if (random.nextInt(3) == 0) {
+                PlanNode pairs = createJoin(left, right, Join.newBuilder());
+                join.setCondition(getGenerator(pairs).createExpression(ValueType.BOOLEAN, 2));
+            }
+            return createJoin(left, right, join);
+        }
+
+        PlanNode addFilter(PlanNode input) {
+            return random.nextInt(3) == 0
+                    ? input
+                    : createFilter(
+                            input, getGenerator(input).createExpression(ValueType.BOOLEAN, random.nextInt(1, 4)));
+        }
+
+        PlanNode addProject(PlanNode input, List<Expression> leadingColumns) {
+            RandomExpressions generator = getGenerator(input);
+            List<Expression> columns = new ArrayList<>(leadingColumns);
+            while (columns.size() < leadingColumns.size() + 3) {
+                columns.add(generator.createExpression(generator.chooseType(), random.nextInt(4)));
+            }
+            return createProject(input, columns);
+        }
+
+        RandomExpressions getGenerator(PlanNode input) {
+            return generators.computeIfAbsent(
+                    input.getOutputTypesList(), types -> new RandomExpressions(random, types));
+        }
+    }
+
+    static IntStream getSeeds() {
+        return IntStream.range(0, Integer.getInteger("skyshard.test.seedCount", 18));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void matchesReferenceForQueriesThatShareAScan(int seed) {
+        Random random = new Random(seed);
+        int parentCount = List.of(0, 3, 150, 150, 150, 4500).get(seed % 6);
+        RandomChunk chunk = new RandomChunk(random, parentCount);
+        RandomPlans plans = new RandomPlans(random, new HashMap<>());
+        List<Query> queries = new ArrayList<>();
+        while (queries.size() < 60) {
+            PlanNode root = plans.createPlan();
+            try {
+                queries.add(Query.start(chunk, Stage.Kind.CHUNKS, root));
+            } catch (SkyshardException _) {
+                assertThatThrownBy(() -> new ReferenceExecutor(chunk).execute(root))
+                        .isInstanceOf(ArithmeticException.class);
+            }
+        }
+
+        SharedScan scan = Fragments.createSharedScan();
+        List<FragmentInstance> instances = queries.stream().map(Query::instance).toList();
+        int boundary = random.nextInt(Math.min(parentCount, 300) + 1);
+        scan.execute(chunk, new Slice(PARENT, 0, boundary, false), instances);
+        scan.execute(
+                chunk,
+                new Slice(PARENT, boundary, parentCount, true),
+                seed % 2 == 0 ? instances : instances.reversed());
+
+        int verifiedCount = 0;
+        for (Query query : queries) {
+            try {
+                query.verifyOutput(new ReferenceExecutor(chunk).execute(query.root()));
+                verifiedCount++;
+            } catch (ArithmeticException _) {
+                // The executor may skip a failing expression whose value it does not need.
+                if (query.instance().getFailure() != null) {
+                    assertThat(query.instance().getFailure().getCode())
+                            .as("%s", query.instance().getFailure())
+                            .isEqualTo(ErrorCode.INVALID_QUERY);
+                }
+            }
+            query.close();
+        }
+        assertThat(verifiedCount).isGreaterThan(10);
+        assertThat(chunk.getMemory().getReservedBytes()).isZero();
+    }
+
+    @Test
+    void decodesEachColumnOnceAndOutputColumnsOnlyForSurvivors() {
+        RandomChunk chunk = new RandomChunk(new Random(1), 400);
+        PlanNode flagged = createFilter(createScan(PARENT), FLAG);
+        runQueries(
+                chunk,
+                createProject(flagged, List.of(ID)),
+                createProject(createFilter(createScan(CHILD), FLAG), List.of(ID)),
+                createProject(createJoin(createScan(CHILD), flagged, createKeys(JoinType.INNER, 0, 0)), List.of(FLAG)),
+                createProject(createFilter(createScan(CHILD), createTest(Function.LESS, ID, -99L)), List.of(TEXT)));
+
+        int childCount = chunk.rows.get(CHILD).size();
+        assertThat(chunk.readCounts)
+                .isEqualTo(Map.of("parent.0", 400, "parent.2", 400, "child.0", childCount, "child.2", childCount));
+    }
+
+    @Test
+    void raisesAnErrorOnlyInTheQueryWhoseRowsReachIt() {
+        RandomChunk chunk = new RandomChunk(new Random(2), 400);
+        Expression number = createCast(TEXT, ValueType.BIGINT);
+        Expression isNumber = createTest(Function.NOT, createTest(Function.IN, TEXT, "", "star"));
+        Expression guarded = createCall(ValueType.BIGINT, Function.CASE, isNumber, number, 0L);
+        Expression isPositive = createTest(Function.GREATER, number, 0L);
+        PlanNode scan = createScan(CHILD);
+
+        List<Query> queries = runQueries(
+                chunk,
+                createProject(scan, List.of(number)),
+                createProject(createFilter(scan, isNumber), List.of(number)),
+                createProject(scan, List.of(guarded)),
+                createFilter(scan, createTest(Function.AND, isPositive, isNumber)));
+
+        assertThat(queries.getFirst().instance().getFailure()).hasMessageMatching("cannot CAST '(star)?' to BIGINT");
+        ReferenceExecutor reference = new ReferenceExecutor(chunk);
+        queries.get(1).verifyOutput(reference.execute(queries.get(1).root()));
+        queries.get(2).verifyOutput(reference.execute(queries.get(2).root()));
+        queries.get(3).verifyOutput(reference.execute(createFilter(createFilter(scan, isNumber), isPositive)));
+    }
+
+    @Test
+    void throwsWhenTheChunkCannotBeRead() {
+        RandomChunk chunk = new RandomChunk(new Random(3), 10);
+        chunk.corruptColumn = "child.7";
+
+        assertThatThrownBy(() -> runQueries(chunk, createScan(CHILD))).hasMessage("cannot read child.7");
+    }
+
+    @Test
+    void buildsABroadcastJoinOnceForAllPartitions() {
+        RandomChunk chunk = new RandomChunk(new Random(4), 100);
+        PlanNode join = createJoin(
+                createStageInput(1), createFilter(createStageInput(0), FLAG), createKeys(JoinType.LEFT, 1, 1));
+        Query query = Query.start(chunk, Stage.Kind.PARTITIONS, join);
+
+        IntStream.range(0, RandomChunk.PARTITION_COUNT).forEach(query.instance()::executeUnit);
+
+        query.verifyOutput(new ReferenceExecutor(chunk).execute(join));
+        assertThat(chunk.readCounts).containsEntry("stage 0", 1);
+    }
+
+    private static PlanNode createStageInput(int stageId) {
+        return PlanNode.newBuilder()
+                .addAllOutputTypes(RandomChunk.TYPES)
+                .setStageInput(StageInput.newBuilder().setStage(stageId))
+                .build();
+    }
+
+    private static List<Query> runQueries(RandomChunk chunk, PlanNode... roots) {
+        List<Query> queries = Stream.of(roots)
+                .map(root -> Query.start(chunk, Stage.Kind.CHUNKS, root))
+                .toList();
+        Fragments.createSharedScan()
+                .execute(
+                        chunk,
+                        new Slice(PARENT, 0, chunk.rows.get(PARENT).size(), true),
+                        queries.stream().map(Query::instance).toList());
+        return queries;
+    }
+
+    /** SQL does not distinguish -0.0 from 0.0. */
+    private static Multiset<List<Object>> normalizeRows(List<List<Object>> rows) {
+        Multiset<List<Object>> normalized = HashMultiset.create();
+        for (List<Object> row : rows) {
+            normalized.add(row.stream()
+                    .map(value -> value instanceof Double || value instanceof Float
+                            ? (Object) (((Number) value).doubleValue() + 0.0)
+                            : value)
+                    .toList());
+        }
+        return normalized;
+    }
+}
