@@ -9,7 +9,7 @@ public final class StatusLine implements AutoCloseable {
     private boolean visible;
 
     @SuppressWarnings("SystemConsoleNull")
-    static boolean isTerminal() {
+    public static boolean isTerminal() {
         Console console = System.console();
         return console != null && console.isTerminal();
     }

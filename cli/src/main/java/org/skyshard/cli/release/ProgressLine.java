@@ -1,18 +1,16 @@
 package org.skyshard.cli.release;
 
-import java.io.Console;
 import java.time.Duration;
-import java.util.Optional;
+import org.skyshard.cli.query.StatusLine;
 import org.skyshard.coordinator.release.LoadStatus;
 
 /** Progress on standard error: one line that is rewritten on a terminal, and otherwise a line every ten seconds. */
 final class ProgressLine implements AutoCloseable {
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
-    private static final String ERASE_LINE = "\r\033[K";
+
     private static final int MAXIMUM_TERMINAL_LENGTH = 79;
 
-    private final boolean isTerminal =
-            Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    private final StatusLine terminalLine = new StatusLine();
     private long lastLogNanos = System.nanoTime();
 
     void showLoad(LoadStatus status) {
@@ -27,9 +25,8 @@ final class ProgressLine implements AutoCloseable {
         String text = activity
                 + (totalCount == 0 ? "" : " " + finishedCount + "/" + totalCount)
                 + (note.isEmpty() ? "" : "; " + note);
-        if (isTerminal) {
-            System.err.print(ERASE_LINE + text.substring(0, Math.min(text.length(), MAXIMUM_TERMINAL_LENGTH)));
-        } else if (System.nanoTime() - lastLogNanos >= LOG_INTERVAL.toNanos()) {
+        terminalLine.showText(text.substring(0, Math.min(text.length(), MAXIMUM_TERMINAL_LENGTH)));
+        if (!StatusLine.isTerminal() && System.nanoTime() - lastLogNanos >= LOG_INTERVAL.toNanos()) {
             lastLogNanos = System.nanoTime();
             System.err.println(text);
         }
@@ -37,8 +34,6 @@ final class ProgressLine implements AutoCloseable {
 
     @Override
     public void close() {
-        if (isTerminal) {
-            System.err.print(ERASE_LINE);
-        }
+        terminalLine.close();
     }
 }

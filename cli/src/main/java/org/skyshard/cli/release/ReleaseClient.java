@@ -26,7 +26,12 @@ public final class ReleaseClient implements AutoCloseable {
     private final TapClient client;
 
     public ReleaseClient(String url) {
-        client = new TapClient(url);
+        this(new TapClient(url));
+    }
+
+    /** Closing this client closes {@code client}. */
+    public ReleaseClient(TapClient client) {
+        this.client = client;
     }
 
     /** Loads files, and returns once the release is staged. */

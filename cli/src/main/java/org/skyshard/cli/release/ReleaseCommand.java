@@ -7,6 +7,8 @@ import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cli.query.ConnectionOptions;
+import org.skyshard.cli.query.TextTable;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;
@@ -24,20 +26,6 @@ import picocli.CommandLine.Parameters;
 /** {@code skyshard release}; each method is a subcommand. */
 @Command(name = "release", description = "Load, generate, publish and manage releases.")
 public final class ReleaseCommand {
-    /** The coordinator that a subcommand talks to. */
-    static final class Connection {
-        @Option(
-                names = "--url",
-                required = true,
-                defaultValue = "${env:SKYSHARD_URL}",
-                paramLabel = "URL",
-                description = "A coordinator's base URL (default: $SKYSHARD_URL).")
-        private String url = "";
-
-        ReleaseClient openClient() {
-            return new ReleaseClient(url);
-        }
-    }
 
     @Command(
             name = "load",
@@ -48,7 +36,7 @@ public final class ReleaseCommand {
                             paramLabel = "MANIFEST",
                             description = "A YAML manifest; the cluster must see it and its files.")
                     Path manifest,
-            @Mixin Connection connection,
+            @Mixin ConnectionOptions connection,
             @Mixin StorageArguments storage) {
         LoadRequest request = new LoadRequest(manifest.toAbsolutePath().toString(), storage.toOptions());
         runLoad(connection, storage, (client, listener) -> client.loadRelease(request, listener));
@@ -60,7 +48,7 @@ public final class ReleaseCommand {
                     "Generate the synthetic catalog on the workers; equal options give equal rows on any cluster.")
     void generateRelease(
             @Parameters(paramLabel = "NAME") String name,
-            @Mixin Connection connection,
+            @Mixin ConnectionOptions connection,
             @Option(names = "--objects", required = true, paramLabel = "N", description = "Rows of the object table.")
                     long objects,
             @Option(names = "--seed", paramLabel = "N", description = "Random seed (default: 1).") @Nullable Long seed,
@@ -101,54 +89,42 @@ public final class ReleaseCommand {
     }
 
     @Command(name = "list", description = "List the releases and their states.")
-    void listReleases(@Mixin Connection connection, @Option(names = "--json", description = "Print JSON.") boolean json)
+    void listReleases(
+            @Mixin ConnectionOptions connection, @Option(names = "--json", description = "Print JSON.") boolean json)
             throws IOException {
-        try (ReleaseClient client = connection.openClient()) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             List<ReleaseStatus> releases = client.listReleases();
             if (json) {
                 System.out.println(Json.MAPPER.writeValueAsString(releases));
                 return;
             }
-            String format = "%-"
-                    + Math.max(
-                            4,
-                            releases.stream()
-                                    .mapToInt(release -> release.name().length())
-                                    .max()
-                                    .orElse(0)) + "s  %-9s  %-7s  %10s  %s%n";
-            System.out.printf(format, "NAME", "STATE", "CURRENT", "SIZE", "REPLICATION");
-            for (ReleaseStatus release : releases) {
-                boolean isLoading = release.state() == ReleaseState.LOADING;
-                System.out.printf(
-                        format,
-                        release.name(),
-                        release.state().name().toLowerCase(Locale.ROOT),
-                        release.current() ? "yes" : "",
-                        isLoading ? "" : formatBytes(release.totalBytes()),
-                        isLoading ? "" : release.replicationFactor());
-            }
+            TextTable.printRows(
+                    List.of("NAME", "STATE", "CURRENT", "SIZE", "REPLICATION"),
+                    releases.stream().map(ReleaseCommand::describeRelease).toList(),
+                    System.out);
         }
     }
 
     @Command(name = "chunks", description = "Print each chunk's cell, rows, bytes and replicas as JSON.")
-    void listChunks(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) throws IOException {
-        try (ReleaseClient client = connection.openClient()) {
+    void listChunks(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             System.out.println(Json.MAPPER.writeValueAsString(client.listChunks(name)));
         }
     }
 
     @Command(name = "publish", description = "Make a release the current one, atomically.")
-    void publishRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
-        try (ReleaseClient client = connection.openClient()) {
+    void publishRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             client.publishRelease(name);
             System.out.println("Published " + name + ".");
         }
     }
 
     @Command(name = "verify", description = "Checksum every replica and repair the bad ones; fails if it finds any.")
-    void verifyRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
+    void verifyRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
         List<String> problems;
-        try (ReleaseClient client = connection.openClient();
+        try (ReleaseClient client = new ReleaseClient(connection.createClient());
                 ProgressLine progress = new ProgressLine()) {
             progress.showCount(name + ": verifying", 0, 0, "");
             problems = client.verifyRelease(name);
@@ -169,10 +145,10 @@ public final class ReleaseCommand {
             @Parameters(index = "0", paramLabel = "NAME") String name,
             @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new or empty directory.")
                     Path directory,
-            @Mixin Connection connection)
+            @Mixin ConnectionOptions connection)
             throws IOException {
         Path manifest;
-        try (ReleaseClient client = connection.openClient();
+        try (ReleaseClient client = new ReleaseClient(connection.createClient());
                 ProgressLine progress = new ProgressLine()) {
             manifest = new ReleaseExporter(client, name, directory)
                     .exportRelease(
@@ -182,18 +158,18 @@ public final class ReleaseCommand {
     }
 
     @Command(name = "drop", description = "Delete a release once no query uses it, or cancel its load.")
-    void dropRelease(@Parameters(paramLabel = "NAME") String name, @Mixin Connection connection) {
-        try (ReleaseClient client = connection.openClient()) {
+    void dropRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             System.out.println("Dropped " + name
                     + (client.dropRelease(name) ? "." : "; its files are deleted when its running queries end."));
         }
     }
 
     private static void runLoad(
-            Connection connection,
+            ConnectionOptions connection,
             StorageArguments storage,
             BiFunction<ReleaseClient, Consumer<LoadStatus>, LoadStatus> load) {
-        try (ReleaseClient client = connection.openClient()) {
+        try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             long startNanos = System.nanoTime();
             LoadStatus status;
             try (ProgressLine progress = new ProgressLine()) {
@@ -211,6 +187,16 @@ public final class ReleaseCommand {
                 System.out.println("Queries see it after: skyshard release publish " + status.release());
             }
         }
+    }
+
+    private static List<String> describeRelease(ReleaseStatus release) {
+        boolean isLoading = release.state() == ReleaseState.LOADING;
+        return List.of(
+                release.name(),
+                release.state().name().toLowerCase(Locale.ROOT),
+                release.current() ? "yes" : "",
+                isLoading ? "" : formatBytes(release.totalBytes()),
+                isLoading ? "" : String.valueOf(release.replicationFactor()));
     }
 
     private static void printSummary(ReleaseContents.Summary summary, double seconds) {

@@ -60,7 +60,8 @@ final class ParquetColumn {
     }
 
     String getName() {
-        return isRepeated() ? getPath().replaceAll("\\.(list\\.(element|item)|key_value)(?=\\.|$)", "") : getPath();
+        String path = getPath();
+        return isRepeated() ? path.replaceAll("\\.(list\\.(element|item)|key_value)(?=\\.|$)", "") : path;
     }
 
     boolean isUntyped() {

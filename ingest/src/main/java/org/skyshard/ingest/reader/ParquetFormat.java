@@ -3,6 +3,7 @@ package org.skyshard.ingest.reader;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
@@ -52,16 +53,22 @@ final class ParquetFormat implements TableFormat {
             String[] paths = Arrays.stream(indexes)
                     .mapToObj(index -> fileColumns.get(index).getPath())
                     .toArray(String[]::new);
-            try (ColumnReaders readers = reader.buildColumnReaders(ColumnProjection.columns(paths))
+            // A projection would take a dot in a column's name for a struct, so such a column is read with all the
+            // others.
+            boolean isProjected = Arrays.stream(paths).noneMatch(path -> path.contains("."));
+            try (ColumnReaders readers = reader.buildColumnReaders(
+                            isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
                     .batchSize(BATCH_ROW_COUNT)
                     .build()) {
                 for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
                     List<ColumnVector> vectors = new ArrayList<>();
-                    for (int column = 0; column < paths.length; column++) {
-                        vectors.add(fileColumns
-                                .get(indexes[column])
-                                .convert(readers.getColumnReader(paths[column]), file, columns.get(column), firstRow));
+                    for (int column = 0; column < indexes.length; column++) {
+                        ColumnReader values = isProjected
+                                ? readers.getColumnReader(paths[column])
+                                : readers.getColumnReader(indexes[column]);
+                        vectors.add(
+                                fileColumns.get(indexes[column]).convert(values, file, columns.get(column), firstRow));
                     }
                     consumer.accept(new Batch(readers.getRecordCount(), vectors));
                 }

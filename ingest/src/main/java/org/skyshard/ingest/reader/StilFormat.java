@@ -20,7 +20,7 @@ import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableSink;
 
 /** A format that the STIL library streams row by row. An array cell becomes text, such as {@code [1.0, 2.5]}. */
-abstract sealed class StilFormat implements TableFormat permits EcsvFormat, FitsFormat, VoTableFormat {
+abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTableFormat {
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 

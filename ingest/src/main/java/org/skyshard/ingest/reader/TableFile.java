@@ -3,9 +3,15 @@ package org.skyshard.ingest.reader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -28,6 +34,18 @@ public record TableFile(Path path, String name) {
             stream.close();
             throw e;
         }
+    }
+
+    /** Opens UTF-8 text, or UTF-16 text after its byte order mark. Malformed bytes are an error. */
+    Reader openText() throws IOException {
+        BOMInputStream stream = BOMInputStream.builder()
+                .setInputStream(openStream())
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        return new InputStreamReader(
+                stream,
+                Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
+                        .newDecoder());
     }
 
     boolean isCompressed() throws IOException {

@@ -19,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 
-/** The spellings of values in text files. Arguments have no surrounding white space. */
+/** The spellings of values in text files. Arguments have passed through {@link #normalizeText}. */
 final class TextValues {
     private static final Set<String> NULL_SPELLINGS =
             Set.of("NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>");
@@ -42,6 +42,11 @@ final class TextValues {
             .withResolverStyle(ResolverStyle.STRICT);
 
     private TextValues() {}
+
+    /** Removes surrounding white space, and replaces the typographic minus sign. */
+    static String normalizeText(String text) {
+        return text.strip().replace('\u2212', '-');
+    }
 
     /** Returns whether an unquoted field means NULL in a VARCHAR column. */
     static boolean isNullText(String text) {
@@ -122,7 +127,8 @@ final class TextValues {
     /** Returns an ISO 8601 date or time in UTC, or null if the text is none. */
     static @Nullable LocalDateTime parseTimestamp(String text) {
         try {
-            TemporalAccessor fields = TIMESTAMP_FORMAT.parse(text.replace(' ', 'T'));
+            TemporalAccessor fields =
+                    TIMESTAMP_FORMAT.parse(text.replace(' ', 'T').replace('/', '-'));
             if (fields.isSupported(ChronoField.OFFSET_SECONDS)) {
                 return LocalDateTime.ofInstant(Instant.from(fields), ZoneOffset.UTC);
             }

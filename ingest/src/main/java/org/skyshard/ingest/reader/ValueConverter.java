@@ -46,7 +46,7 @@ final class ValueConverter {
             case Boolean flag -> tryAppendNumber(flag ? 1 : 0);
             case LocalDateTime time ->
                 column.type() == DataType.TIMESTAMP && tryAppendObject(TextValues.toEpochMicroseconds(time));
-            default -> tryAppendText(value.toString().strip());
+            default -> tryAppendText(TextValues.normalizeText(value.toString()));
         };
     }
 

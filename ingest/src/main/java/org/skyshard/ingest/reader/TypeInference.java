@@ -1,0 +1,75 @@
+package org.skyshard.ingest.reader;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+
+/** The type of one column of a text file, both if its numbers have a decimal point and if they have a decimal comma. */
+final class TypeInference {
+    /** A number whose comma could be a decimal mark or a thousands separator. */
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
+
+    private static final Pattern GROUPED_NUMBER = Pattern.compile(
+            "[-+]?[1-9][0-9]{0,2}(,[0-9]{3})+(\\.[0-9]+)?|[-+]?[1-9][0-9]{0,2}([. \u00a0\u202f][0-9]{3})+,[0-9]+");
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("[-+]?[0-9]{1,19}(\\.0*)?");
+    /** A whole number with more digits may not fit in a DOUBLE. */
+    private static final int EXACT_DOUBLE_DIGITS = 15;
+
+    private @Nullable DataType pointType;
+    private @Nullable DataType commaType;
+    private @Nullable String groupedNumber;
+    private boolean hasDecimalComma;
+    private boolean hasText;
+    private boolean isWhole = true;
+    private boolean exceedsDouble;
+
+    void add(String field) {
+        if (hasText || TextValues.isNullValue(field)) {
+            return;
+        }
+        DataType type = TextValues.inferType(field);
+        if (type == DataType.DOUBLE && isWhole) {
+            isWhole = WHOLE_NUMBER.matcher(field).matches()
+                    && new BigDecimal(field).toBigInteger().bitLength() < Long.SIZE;
+            exceedsDouble |= field.indexOf('.') > EXACT_DOUBLE_DIGITS;
+        }
+        isWhole &= type != DataType.DECIMAL;
+        pointType = widen(pointType, type);
+        if (type == DataType.VARCHAR) {
+            boolean isGrouped = GROUPED_NUMBER.matcher(field).matches();
+            boolean isCommaNumber = TextValues.isNumber(field.replace(',', '.'));
+            groupedNumber = isGrouped ? field : groupedNumber;
+            hasDecimalComma |= isCommaNumber && !AMBIGUOUS_NUMBER.matcher(field).matches();
+            hasText = !isGrouped && !isCommaNumber;
+            type = isCommaNumber ? DataType.DOUBLE : type;
+        }
+        commaType = widen(commaType, type);
+    }
+
+    /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
+    static boolean usesDecimalComma(List<TypeInference> columns) {
+        return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
+                && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE);
+    }
+
+    /** Returns null if the column has only NULLs. */
+    @Nullable
+    DataType getType(boolean decimalComma) {
+        if (pointType == DataType.DOUBLE && isWhole && exceedsDouble) {
+            return DataType.BIGINT;
+        }
+        return decimalComma ? commaType : pointType;
+    }
+
+    /** Returns a value whose possible thousands separators keep the column from being numeric, or null. */
+    @Nullable
+    String findAmbiguousNumber(boolean decimalComma) {
+        return !hasText && getType(decimalComma) == DataType.VARCHAR ? groupedNumber : null;
+    }
+
+    private static DataType widen(@Nullable DataType previous, DataType type) {
+        return previous == null ? type : ColumnTypes.widen(previous, type);
+    }
+}
