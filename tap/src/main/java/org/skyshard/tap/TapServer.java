@@ -18,6 +18,7 @@ import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.console.ConsoleRoutes;
 import org.skyshard.tap.format.ResultStreamer;
 import org.skyshard.tap.http.DisconnectMonitor;
@@ -75,7 +76,7 @@ public final class TapServer implements AutoCloseable {
         return new TapServer(
                 options,
                 new ClusterBackend(runtime, coordinator.getQueryService(), coordinator.getJobService()),
-                List.of());
+                List.of(new ReleaseRoutes(coordinator.getReleaseService())));
     }
 
     private Router createRouter(

@@ -1,0 +1,79 @@
+// @ts-check
+// Requests to the coordinator. Paths are relative, so that the console works under a proxy's path prefix.
+
+/**
+ * @typedef {{name: string, indexed: boolean, ucd: string, source: {type: string, unit: string, description: string}}} Column
+ * @typedef {{name: string, description: string, row_count: ?number, columns: Column[]}} Table
+ * @typedef {{name: string, description: string, tables: Table[]}} Schema
+ * @typedef {{name: string, query: string}} Example
+ * @typedef {{user: {name: string, operator: boolean, anonymous: boolean}, current_release: ?string, releases: string[],
+ *   schemas: Schema[], examples: Example[]}} Catalog
+ * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
+ *   estimated_completion: ?string, completed_chunks: number[]}} Progress
+ * @typedef {{id: string, phase: string, query: string, release: string, creation_time: string, end_time: ?string,
+ *   row_count: number, error: ?string, progress: ?Progress}} Job
+ * @typedef {{name: string, unit: string, numeric: boolean}} Field
+ * @typedef {{release: string, overflow: boolean, fields: Field[], rows: string[][]}} Result
+ */
+
+const AUTHORIZATION_KEY = "skyshard.authorization";
+
+export class RequestError extends Error {
+  /** @param {number} status @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @type {() => boolean} */
+export const hasCredentials = () => sessionStorage.getItem(AUTHORIZATION_KEY) !== null;
+
+/** Keeps credentials until the tab closes. An empty user name makes the secret a bearer token. @type {(user: string, secret: string) => void} */
+export function storeCredentials(user, secret) {
+  const basic = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${secret}`)));
+  sessionStorage.setItem(AUTHORIZATION_KEY, user ? `Basic ${basic}` : `Bearer ${encodeURI(secret.trim())}`);
+}
+
+/** @type {(path: string, options?: RequestInit) => Promise<Response>} */
+export async function sendRequest(path, options = {}) {
+  const headers = new Headers({ "X-Requested-With": "console" });
+  const authorization = sessionStorage.getItem(AUTHORIZATION_KEY);
+  if (authorization) headers.set("Authorization", authorization);
+  const response = await fetch(path, { ...options, headers });
+  if (response.status >= 400) {
+    const text = await response.text();
+    const isXml = response.headers.get("Content-Type")?.includes("xml");
+    throw new RequestError(response.status, (isXml && parseXml(text).querySelector("INFO")?.textContent) || text);
+  }
+  return response;
+}
+
+/** @type {(path: string) => Promise<any>} */
+export const fetchJson = async path => (await sendRequest(path)).json();
+
+/** @type {(text: string) => Document} */
+export const parseXml = text => new DOMParser().parseFromString(text, "text/xml");
+
+/** Reads a TABLEDATA VOTable. Values stay text, so 64-bit IDs keep all their digits. @type {(response: Response) => Promise<Result>} */
+export async function readResult(response) {
+  const table = parseXml(await response.text());
+  return {
+    release: response.headers.get("Skyshard-Release") ?? "",
+    overflow: response.headers.has("Skyshard-Overflow"),
+    fields: [...table.querySelectorAll("FIELD")].map(field => ({
+      name: field.getAttribute("name") ?? "",
+      unit: field.getAttribute("unit") ?? "",
+      numeric: ["short", "int", "long", "float", "double"].includes(field.getAttribute("datatype") ?? ""),
+    })),
+    rows: [...table.querySelectorAll("TR")].map(row => [...row.children].map(cell => cell.textContent ?? "")),
+  };
+}
+
+/** @type {(path: string, fileName: string) => Promise<void>} */
+export async function downloadFile(path, fileName) {
+  // A plain link streams to disk and can resume, but cannot carry an Authorization header.
+  const href = hasCredentials() ? URL.createObjectURL(await (await sendRequest(path)).blob()) : path;
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,59 @@
+// @ts-check
+// DOM helpers. Text always enters the page as text nodes, never as HTML.
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function getElement(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) throw new Error(`element ${id} is not a ${type.name}`);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {...(Node | string)} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** @type {(className: string, text: string) => HTMLSpanElement} */
+export const createSpan = (className, text) => createElement("span", { className }, text);
+
+/**
+ * Makes a group of buttons exclusive, and returns a function that selects one by value.
+ * @param {string} id
+ * @param {(value: string) => void} onSelect
+ * @returns {(value: string) => void}
+ */
+export function createTabs(id, onSelect) {
+  const buttons = [...getElement(id, HTMLElement).querySelectorAll("button")];
+  /** @param {string} value */
+  const selectTab = value => {
+    buttons.forEach(button => button.setAttribute("aria-pressed", String(button.value === value)));
+    onSelect(value);
+  };
+  buttons.forEach(button => (button.onclick = () => selectTab(button.value)));
+  return selectTab;
+}
+
+/** @type {(value: number) => string} */
+export const formatCompact = value => value.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+/** @type {(count: number, noun: string) => string} */
+export const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+
+/** @type {(millis: number) => string} */
+export function formatDuration(millis) {
+  if (millis < 1000) return `${Math.max(0, Math.round(millis))} ms`;
+  return millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : `${Math.round(millis / 60_000)} min`;
+}

@@ -1,0 +1,226 @@
+package org.skyshard.tap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.Credentials;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.tap.security.Passwords;
+
+class AuthenticationTest extends ServerFixture {
+    private static final String USERS = """
+            users:
+              - {name: first, token_sha256: "%s", password_bcrypt: "%s"}
+              - {name: second, token_sha256: "%s"}
+              - {name: admin, token_sha256: "%s", operator: true}
+            """.formatted(
+                    Passwords.hashToken("first-token"),
+                    Passwords.hashPassword("pä:ss"),
+                    Passwords.hashToken("second-token"),
+                    Passwords.hashToken("admin-token"));
+
+    @Test
+    void acceptsOnlyConfiguredCredentials() throws Exception {
+        startServer(USERS);
+        for (Credentials valid : List.of(
+                Credentials.createBearer("first-token"),
+                Credentials.createBasic("first", "pä:ss"),
+                Credentials.createBasic("first", "first-token"))) {
+            backend.lastRequest = null;
+            createClient(valid).fetchRows("one");
+            assertThat(backend.lastRequest.user()).isEqualTo("first");
+        }
+        for (Credentials invalid : List.of(
+                Credentials.NONE,
+                Credentials.createBearer("wrong"),
+                Credentials.createBasic("first", "wrong"),
+                Credentials.createBasic("second", ""),
+                Credentials.createBasic("admin", "first-token"),
+                new Credentials("Basic ???", null))) {
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> createClient(invalid).fetchRows("one"));
+        }
+        HttpResponse<String> response = sendGet("/tap/tables");
+        assertThat(response.statusCode()).isEqualTo(401);
+        assertThat(response.headers().firstValue("WWW-Authenticate").orElseThrow())
+                .startsWith("Basic");
+        assertThat(sendGet("/tap/capabilities").body()).contains("sso#BasicAA");
+        assertThat(sendGet("/tap/availability").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void keepsJobsPrivateEvenFromOperators() throws Exception {
+        startServer(USERS);
+        TapClient owner = signIn("first");
+        String jobId = owner.submitJob(new TapQuery("one", "csv"));
+        for (TapClient other : List.of(signIn("second"), signIn("admin"))) {
+            assertThat(other.listJobs(10)).isEmpty();
+            assertThat(other.getText("/api/jobs")).isEqualTo("[]");
+            for (String suffix : List.of(
+                    "",
+                    "/phase",
+                    "/quote",
+                    "/owner",
+                    "/error",
+                    "/parameters",
+                    "/parameters/query",
+                    "/destruction",
+                    "/executionduration",
+                    "/results",
+                    "/results/result",
+                    "/progress")) {
+                assertFailure(ErrorCode.FORBIDDEN, () -> other.getText("/tap/async/" + jobId + suffix));
+            }
+            for (String suffix : List.of("", "/phase", "/parameters", "/destruction", "/executionduration")) {
+                assertFailure(ErrorCode.FORBIDDEN, () -> other.sendJson("POST", "/tap/async/" + jobId + suffix, ""));
+            }
+            assertFailure(ErrorCode.FORBIDDEN, () -> other.getText("/api/jobs/" + jobId));
+            assertFailure(ErrorCode.FORBIDDEN, () -> other.abortJob(jobId));
+            assertFailure(ErrorCode.FORBIDDEN, () -> other.deleteJob(jobId));
+        }
+        assertThat(owner.openResult(jobId).readCsvRows()).hasSize(1);
+    }
+
+    @Test
+    void reservesAdministrationForOperators() throws Exception {
+        startServer(USERS + "allow_anonymous: true\n");
+        String jobId = client.submitJob(new TapQuery("hold", "csv"));
+        assertThat(client.listJobs(10)).isEmpty();
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> client.getText("/admin/counters"));
+        assertFailure(ErrorCode.FORBIDDEN, () -> signIn("first").getText("/metrics"));
+        signIn("admin").sendJson("POST", "/admin/jobs/" + jobId + "/abort", "");
+        assertThat(client.getJob(jobId).phase()).isEqualTo("ABORTED");
+    }
+
+    @Test
+    void verifiesJwts() throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("key").generate();
+        Path keySet = Files.writeString(directory.resolve("keys.json"), new JWKSet(key).toString());
+        startServer("oidc: {issuer: provider, audience: skyshard, operator_group: staff, jwks_url: '" + keySet.toUri()
+                + "'}");
+        createClient(signToken(key, Map.of())).fetchRows("one");
+        assertThat(backend.lastRequest.user()).isEqualTo("oidc:subject");
+        assertFailure(
+                ErrorCode.FORBIDDEN,
+                () -> createClient(signToken(key, Map.of())).getText("/admin/counters"));
+        assertThat(createClient(signToken(key, Map.of("groups", List.of("staff"))))
+                        .getText("/admin/counters"))
+                .isEqualTo("{\"worker-0\":{\"scan_bytes_read\":42}}");
+        for (Credentials invalid : List.of(
+                signToken(key, Map.of("iss", "other")),
+                signToken(key, Map.of("aud", "other")),
+                signToken(key, Map.of("exp", 1000)),
+                signToken(new ECKeyGenerator(Curve.P_256).keyID("key").generate(), Map.of()),
+                Credentials.createBearer(new PlainJWT(createClaims(Map.of())).serialize()))) {
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> createClient(invalid).fetchRows("one"));
+        }
+    }
+
+    @Test
+    void enforcesQuotasForEachUser() throws Exception {
+        startServer(USERS
+                + "quota: {max_sync_queries: 1, max_active_jobs: 1}\nuser_quotas: {second: {max_stored_rows: 1}}");
+        TapClient first = signIn("first");
+        TapClient second = signIn("second");
+        String jobId = first.submitJob(new TapQuery("hold", "csv"));
+        assertThatThrownBy(() -> first.submitJob(new TapQuery("one", "csv"))).hasMessageContaining("max_active_jobs=1");
+        first.abortJob(jobId);
+        first.submitJob(new TapQuery("one", "csv"));
+        second.submitJob(new TapQuery("one", "csv"));
+        assertThatThrownBy(() -> second.submitJob(new TapQuery("one", "csv")))
+                .hasMessageContaining("max_stored_rows=1");
+
+        CompletableFuture<?> blocked = CompletableFuture.runAsync(() -> first.fetchRows("block"));
+        await().until(() -> backend.blockedCount.get() == 1);
+        assertThatThrownBy(() -> first.fetchRows("one")).hasMessageContaining("max_sync_queries=1");
+        assertThat(second.fetchRows("one")).hasSize(1);
+        backend.unblockLatch.countDown();
+        blocked.get();
+        await().ignoreExceptions().until(() -> first.fetchRows("one").size() == 1);
+    }
+
+    @Test
+    void refusesAPublicAddressWithoutCredentialsOrTls() {
+        assertThatThrownBy(() -> HttpListener.checkAddress("0.0.0.0", TapConfiguration.DEFAULT, false))
+                .hasMessageContaining("without credentials");
+        assertThatThrownBy(() -> HttpListener.checkAddress("0.0.0.0", TapConfiguration.DEFAULT, true))
+                .hasMessageContaining("without TLS");
+    }
+
+    @Test
+    void refusesBrowserRequestsFromOtherSites() throws Exception {
+        startServer(null);
+        assertThat(sendPost("/tap/async", "QUERY=one", "Sec-Fetch-Site", "cross-site")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(sendPost("/tap/async", "QUERY=one", "Sec-Fetch-Site", "same-origin")
+                        .statusCode())
+                .isEqualTo(303);
+        try (Socket socket =
+                openSocket("GET /tap/tables HTTP/1.1\r\nHost: other.invalid\r\nConnection: close\r\n\r\n")) {
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 403");
+        }
+    }
+
+    @Test
+    void namesTheCauseOfAnInvalidConfiguration() {
+        assertThatThrownBy(() -> startServer("user: []")).hasMessageContaining("unknown key user");
+        assertThatThrownBy(() -> startServer("users:\n  - {name: first, password_bcrypt: plain}"))
+                .hasMessageContaining("line 2")
+                .hasMessageContaining("not a bcrypt hash");
+        assertFailure(ErrorCode.INVALID_INPUT, () -> startServer(""));
+        assertFailure(ErrorCode.INVALID_INPUT, () -> startServer("tls: {certificate_file: a, private_key_file: b}"));
+    }
+
+    private TapClient signIn(String user) {
+        return createClient(Credentials.createBearer(user + "-token"));
+    }
+
+    private static JWTClaimsSet createClaims(Map<String, Object> overrides) {
+        JWTClaimsSet.Builder claims = new JWTClaimsSet.Builder()
+                .issuer("provider")
+                .audience("skyshard")
+                .subject("subject")
+                .claim("exp", Instant.now().getEpochSecond() + 3600);
+        overrides.forEach(claims::claim);
+        return claims.build();
+    }
+
+    private static Credentials signToken(ECKey key, Map<String, Object> overrides) throws Exception {
+        SignedJWT token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(), createClaims(overrides));
+        token.sign(new ECDSASigner(key));
+        return Credentials.createBearer(token.serialize());
+    }
+
+    private static void assertFailure(ErrorCode expectedCode, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        SkyshardException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+    }
+}
