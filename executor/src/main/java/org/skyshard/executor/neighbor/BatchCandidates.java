@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The candidate pairs of every row of one left batch, found once for all the joins that consume the batch. */
 final class BatchCandidates {
-    private static final int MAXIMUM_PAIR_COUNT = 1 << 18;
+    private static final int MAXIMUM_PAIR_COUNT = 1 << 16;
 
     private final GridSearch search = new GridSearch();
     final Candidates right = search.candidates;
@@ -29,7 +29,7 @@ final class BatchCandidates {
         PositionGrid grid = index.getGrid(searchRadius);
         radius = -1;
         right.count = 0;
-        right.reserve(rowCount);
+        right.reserve(rowCount + GridSearch.PADDING);
         for (int row = 0; row < rowCount; row++) {
             int start = right.count;
             index.addCandidates(grid, ra[row], dec[row], searchRadius, search);

@@ -16,7 +16,8 @@ final class NeighborFinder implements JoinTable.PairFinder {
     private static final double SEARCH_COST = 40;
 
     private static final double FOUND_PAIR_COST = 3;
-    private static final double MAXIMUM_SHARED_PAIRS_PER_ROW = 48;
+    /** With more, storing and rereading the pairs costs as much as searching again (journal/neighbor-joins.md). */
+    private static final double MAXIMUM_SHARED_PAIRS_PER_ROW = 8;
 
     private final NeighborJoin join;
     private final NeighborIndex index;

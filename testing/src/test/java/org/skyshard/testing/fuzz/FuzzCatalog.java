@@ -1,0 +1,295 @@
+package org.skyshard.testing.fuzz;
+
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.DegreeMath;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyPosition;
+
+/**
+ * A small random release that is hard to shard: dense at the poles, at ra = 0 and on HEALPix cell edges, with empty sky,
+ * NULLs, infinities, both zeros, orphans, detections far from their objects and IDs above 2^53. Columns of one name have
+ * one type and one distribution in every table.
+ */
+public final class FuzzCatalog {
+    public static final int HEALPIX_ORDER = 12;
+
+    /** Values are Boolean, Integer, Long, Float, Double, String or LocalDateTime. The first column is unique. */
+    public record Table(String name, TableKind kind, List<ColumnSchema> columns, List<List<Object>> rows) {
+        public int findColumn(String columnName) {
+            return columns.stream().map(ColumnSchema::name).toList().indexOf(columnName);
+        }
+
+        /** Returns the ID column of a partitioned table, or the parent ID column of a child of {@code object}. */
+        public int getIdColumn() {
+            return switch (kind) {
+                case PARTITIONED -> 0;
+                case CHILD -> findColumn("object_id");
+                case REPLICATED, ATTACHED -> TableSchema.NO_COLUMN;
+            };
+        }
+    }
+
+    private record ColumnDefinition(DataType type, int nullPercent, Supplier<Object> generator) {}
+
+    private static final List<SkyPosition> CLUSTER_CENTERS = List.of(
+            new SkyPosition(0, 90),
+            new SkyPosition(0, -90),
+            new SkyPosition(0, 0),
+            new SkyPosition(45, 0),
+            new SkyPosition(0, 41.810314895778596),
+            new SkyPosition(90, -41.810314895778596),
+            new SkyPosition(0, -70),
+            new SkyPosition(180, 30),
+            new SkyPosition(22.5, 19.47122063449069),
+            new SkyPosition(266.4, -29));
+    private static final List<String> NAME_PARTS = List.of(
+            "NGC ", "ngc", "M", "é", "É", "_", "%", " ", "a,b", "o'k", "\"", "7", "星", "\uFF5A", "\uD83D\uDE00");
+
+    private final Random random;
+    private final double overlapArcsec;
+    private final Map<String, ColumnDefinition> definitions = new HashMap<>();
+    private final List<Table> tables = new ArrayList<>();
+    private final Map<String, List<Object>> valuesByColumn = new HashMap<>();
+    private final List<SkyPosition> positions = new ArrayList<>();
+
+    public FuzzCatalog(long seed, int objectCount) {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        overlapArcsec = List.of(5.0, 60.0, 60.0, 600.0).get(random.nextInt(4));
+        defineColumns();
+        Table objects = addTable(
+                "object",
+                TableKind.PARTITIONED,
+                "object_id ra dec healpix flux flux_err color ratio radius object_class name flags is_primary detector tract created",
+                objectCount,
+                _ -> createRow("object_id", createId(), createPosition()));
+        addTable(
+                "detection",
+                TableKind.CHILD,
+                "detection_id object_id ra dec healpix visit_id band mjd flux flux_err flags detector",
+                objectCount * 3,
+                _ -> createRelatedRow("detection_id", objects));
+        addTable(
+                "visit",
+                TableKind.REPLICATED,
+                "visit_id band mjd ra dec color is_primary created",
+                30,
+                index -> createRow("visit_id", index, createPosition()));
+        addTable(
+                "source",
+                TableKind.PARTITIONED,
+                "source_id object_id ra dec healpix flux band tract name",
+                objectCount / 2,
+                _ -> createRelatedRow("source_id", objects));
+        addTable(
+                "spectrum",
+                TableKind.CHILD,
+                "spectrum_id object_id color ratio object_class visit_id",
+                objectCount / 3,
+                _ -> createRelatedRow("spectrum_id", objects));
+        addTable("target", TableKind.REPLICATED, "target_id object_id ra dec radius name tract", 20, index -> {
+            Map<String, Object> row = createRelatedRow("target_id", objects);
+            row.put(index % 2 == 0 ? "ra" : "dec", index < 2 ? null : row.get(index % 2 == 0 ? "ra" : "dec"));
+            return row;
+        });
+    }
+
+    public List<Table> getTables() {
+        return tables;
+    }
+
+    public double getOverlapArcsec() {
+        return overlapArcsec;
+    }
+
+    /** Returns the finite values that are stored in the columns of this name. */
+    List<Object> getValues(String columnName) {
+        return valuesByColumn.get(columnName);
+    }
+
+    List<SkyPosition> getPositions() {
+        return positions;
+    }
+
+    /** Returns the position at a distance and bearing from another. */
+    static SkyPosition movePosition(SkyPosition start, double distance, double bearing) {
+        double dec = Math.toRadians(start.dec());
+        double north = Math.sin(Math.toRadians(distance)) * Math.cos(Math.toRadians(bearing));
+        double east = Math.sin(Math.toRadians(distance)) * Math.sin(Math.toRadians(bearing));
+        double radial = Math.cos(Math.toRadians(distance));
+        double x = radial * Math.cos(dec) - north * Math.sin(dec);
+        double z = radial * Math.sin(dec) + north * Math.cos(dec);
+        return new SkyPosition(
+                DegreeMath.normalizeLongitude(start.ra() + Math.toDegrees(Math.atan2(east, x))),
+                Math.toDegrees(Math.atan2(z, Math.hypot(x, east))));
+    }
+
+    private void defineColumns() {
+        for (String name : List.of("object_id", "detection_id", "source_id", "spectrum_id", "target_id", "healpix")) {
+            define(name, DataType.BIGINT, 0, () -> null);
+        }
+        define("ra", DataType.DOUBLE, 0, () -> null);
+        define("dec", DataType.DOUBLE, 0, () -> null);
+        define(
+                "flux",
+                DataType.REAL,
+                8,
+                () -> random.nextInt(20) == 0
+                        ? 0f
+                        : (float) (Math.pow(10, random.nextDouble(-1, 4)) * (random.nextInt(8) == 0 ? -1 : 1)));
+        define("flux_err", DataType.REAL, 8, () -> random.nextInt(20) == 0 ? 0f : random.nextFloat(0.5f, 30));
+        define("color", DataType.DOUBLE, 15, () -> random.nextInt(10) == 0 ? -0.0 : random.nextInt(-10, 11) / 4.0);
+        define(
+                "ratio",
+                DataType.DOUBLE,
+                10,
+                () -> random.nextInt(10) == 0 ? random.nextGaussian() / 0.0 : random.nextInt(-40, 41) / 10.0);
+        define(
+                "radius",
+                DataType.DOUBLE,
+                10,
+                () -> Math.pow(10, random.nextDouble(-5, 0)) * (random.nextInt(20) == 0 ? -1 : 1));
+        define("mjd", DataType.DOUBLE, 0, () -> 60_800 + random.nextInt(400) * 9.125);
+        define(
+                "object_class",
+                DataType.VARCHAR,
+                6,
+                () -> List.of("star", "star", "galaxy", "galaxy", "qso", "unknown")
+                        .get(random.nextInt(6)));
+        define("band", DataType.VARCHAR, 4, () -> String.valueOf("ugrizy".charAt(random.nextInt(6))));
+        define(
+                "name",
+                DataType.VARCHAR,
+                15,
+                () -> random.ints(random.nextInt(1, 6), 0, NAME_PARTS.size())
+                        .mapToObj(NAME_PARTS::get)
+                        .collect(Collectors.joining()));
+        define(
+                "flags",
+                DataType.INTEGER,
+                0,
+                () -> random.nextInt(3) > 0
+                        ? 0
+                        : random.nextInt(9) > 0 ? random.nextInt(64) : Integer.MAX_VALUE + random.nextInt(2));
+        define("is_primary", DataType.BOOLEAN, 8, () -> random.nextInt(4) > 0);
+        define(
+                "detector",
+                DataType.SMALLINT,
+                5,
+                () -> random.nextInt(30) == 0 ? (int) Short.MAX_VALUE : random.nextInt(-3, 12));
+        define("tract", DataType.INTEGER, 8, () -> random.nextInt(60));
+        define("visit_id", DataType.INTEGER, 4, () -> random.nextInt(3, 34));
+        define(
+                "created",
+                DataType.TIMESTAMP,
+                10,
+                () -> LocalDateTime.of(1969, 12, 20, 0, 0)
+                        .plusDays(random.nextInt(30) * 1000L)
+                        .plusNanos(random.nextInt(3) * 1_234_567_000L));
+    }
+
+    private void define(String name, DataType type, int nullPercent, Supplier<Object> generator) {
+        // One catalog in five has no NULL in a column, which changes its statistics and so the plans.
+        definitions.put(name, new ColumnDefinition(type, random.nextInt(5) == 0 ? 0 : nullPercent, generator));
+    }
+
+    private Table addTable(
+            String name,
+            TableKind kind,
+            String columnNames,
+            int rowCount,
+            IntFunction<Map<String, Object>> fixedValues) {
+        List<ColumnSchema> columns = Arrays.stream(columnNames.split(" "))
+                .map(column -> new ColumnSchema(column, definitions.get(column).type()))
+                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            Map<String, Object> fixed = fixedValues.apply(index);
+            rows.add(columns.stream()
+                    .map(column -> createValue(column.name(), fixed))
+                    .toList());
+        }
+        tables.add(new Table(name, kind, columns, rows));
+        return tables.getLast();
+    }
+
+    private Object createValue(String column, Map<String, Object> fixed) {
+        ColumnDefinition definition = definitions.get(column);
+        Object value = fixed.containsKey(column)
+                ? fixed.get(column)
+                : random.nextInt(100) < definition.nullPercent()
+                        ? null
+                        : definition.generator().get();
+        if (value != null && !(value instanceof Double number && number.isInfinite())) {
+            valuesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
+        }
+        return value;
+    }
+
+    private Map<String, Object> createRow(String idColumn, Object id, SkyPosition position) {
+        positions.add(position);
+        return new HashMap<>(Map.of(
+                idColumn,
+                id,
+                "ra",
+                position.ra(),
+                "dec",
+                position.dec(),
+                "healpix",
+                Healpix.getIndex(HEALPIX_ORDER, position.ra(), position.dec())));
+    }
+
+    /** Returns a row near an object, chosen with a heavy tail, and with that object's ID, an unknown ID or NULL. */
+    private Map<String, Object> createRelatedRow(String idColumn, Table objects) {
+        List<Object> parent = objects.rows().get((int) (objects.rows().size() * Math.pow(random.nextDouble(), 3)));
+        double distance =
+                Math.pow(10, random.nextInt(30) == 0 ? random.nextDouble(-2, 1.5) : random.nextDouble(-7, -3));
+        SkyPosition position = movePosition(
+                new SkyPosition((double) parent.get(1), (double) parent.get(2)), distance, random.nextDouble(360));
+        Map<String, Object> row = createRow(idColumn, createId(), position);
+        row.put(
+                "object_id",
+                switch (random.nextInt(25)) {
+                    case 0 -> null;
+                    case 1 -> (1L << 53) + random.nextInt(12);
+                    default -> parent.getFirst();
+                });
+        return row;
+    }
+
+    /** Consecutive IDs are equal as doubles. */
+    private long createId() {
+        return (1L << 56) + ((long) random.nextInt(4) << 40) + positions.size();
+    }
+
+    private SkyPosition createPosition() {
+        SkyPosition center = CLUSTER_CENTERS.get(random.nextInt(CLUSTER_CENTERS.size()));
+        int kind = random.nextInt(20);
+        if (kind == 0) {
+            return center;
+        }
+        if (kind < 4) {
+            return new SkyPosition(random.nextDouble(200), Math.toDegrees(Math.asin(random.nextDouble(-1, 1))));
+        }
+        if (kind < 8 && !positions.isEmpty()) {
+            return movePosition(
+                    positions.get(random.nextInt(positions.size())),
+                    Math.pow(10, random.nextDouble(-7, -2.5)),
+                    random.nextDouble(360));
+        }
+        return movePosition(center, Math.pow(10, random.nextDouble(-4, 1)), random.nextDouble(360));
+    }
+}

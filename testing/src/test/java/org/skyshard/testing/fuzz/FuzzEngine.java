@@ -1,0 +1,17 @@
+package org.skyshard.testing.fuzz;
+
+import java.util.List;
+
+/** The system under test, loaded with one catalog. Thread-safe. */
+public interface FuzzEngine extends AutoCloseable {
+    /** Returns Java values or CSV text, and throws if the query fails. */
+    List<? extends List<?>> executeQuery(String sql);
+
+    @Override
+    default void close() {}
+
+    /** Loads a catalog, with a chunk size and other settings that the seed determines. */
+    interface Factory {
+        FuzzEngine open(FuzzCatalog catalog, ReferenceDatabase reference, long seed) throws Exception;
+    }
+}

@@ -1,0 +1,199 @@
+package org.skyshard.testing.fuzz;
+
+import com.google.common.base.Throwables;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
+final class Fuzzer {
+    private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150);
+    private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
+    private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
+    private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
+
+    enum Outcome {
+        /** The answer is right and has rows. */
+        PASSED,
+        PASSED_EMPTY,
+        /** DuckDB's answer changes with its optimizer off, to one that equals the engine's. */
+        PASSED_WITHOUT_REFERENCE_OPTIMIZER,
+        /** The reference rejected the query or timed out; the engine answered, and the answer is unchecked. */
+        REFERENCE_FAILED,
+        WRONG_ANSWER,
+        ENGINE_FAILED
+    }
+
+    private record Verdict(Outcome outcome, String detail) {
+        /** Returns a text that is equal for failures that probably have one cause. */
+        String getSignature() {
+            String cause = outcome == Outcome.WRONG_ANSWER
+                    ? ""
+                    : detail.replaceAll("'[^']*'|\"[^\"]*\"|\\d+", "")
+                            .lines()
+                            .findFirst()
+                            .orElse("");
+            return outcome + " " + cause.substring(0, Math.min(70, cause.length()));
+        }
+    }
+
+    private final FuzzOptions options;
+    private final FuzzEngine.Factory engineFactory;
+    private final PrintStream log;
+    private final Map<Outcome, Integer> counts = new ConcurrentSkipListMap<>();
+    private final Map<String, Integer> signatureCounts = new ConcurrentSkipListMap<>();
+
+    Fuzzer(FuzzOptions options, FuzzEngine.Factory engineFactory, PrintStream log) {
+        this.options = options;
+        this.engineFactory = engineFactory;
+        this.log = log;
+    }
+
+    /** Returns the number of queries with each outcome that occurred. */
+    Map<Outcome, Integer> runRounds() throws Exception {
+        for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
+            FuzzCatalog catalog = new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
+            try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
+                    ReferenceDatabase other = options.postgresUrl().isEmpty()
+                            ? ReferenceDatabase.openDuckDb(catalog, false)
+                            : ReferenceDatabase.openPostgres(catalog, options.postgresUrl(), "skyshard_fuzz");
+                    FuzzEngine engine = engineFactory.open(catalog, duckDb, seed)) {
+                new Round(seed, catalog, engine, options.postgresUrl().isEmpty() ? duckDb : other, other).runQueries();
+            }
+            log.println("after seed " + seed + ": " + counts);
+        }
+        signatureCounts.forEach((signature, count) -> log.println(count + " x " + signature));
+        return counts;
+    }
+
+    private final class Round {
+        private final long seed;
+        private final FuzzCatalog catalog;
+        private final FuzzEngine engine;
+        private final ReferenceDatabase reference;
+        private final ReferenceDatabase secondReference;
+
+        Round(
+                long seed,
+                FuzzCatalog catalog,
+                FuzzEngine engine,
+                ReferenceDatabase reference,
+                ReferenceDatabase secondReference) {
+            this.seed = seed;
+            this.catalog = catalog;
+            this.engine = engine;
+            this.reference = reference;
+            this.secondReference = secondReference;
+        }
+
+        void runQueries() throws InterruptedException, ExecutionException {
+            try (ExecutorService executor = Executors.newFixedThreadPool(options.threadCount())) {
+                List<Callable<Object>> tasks = IntStream.range(0, options.queriesPerRound())
+                        .mapToObj(index -> Executors.callable(() -> runQuery(index)))
+                        .toList();
+                for (Future<Object> result : executor.invokeAll(tasks)) {
+                    result.get();
+                }
+            }
+        }
+
+        private void runQuery(int index) {
+            GeneratedQuery query = generateQuery(index, Set.of(), new ArrayList<>());
+            Verdict verdict = checkQuery(query);
+            counts.merge(verdict.outcome(), 1, Integer::sum);
+            if (verdict.outcome() == Outcome.PASSED || verdict.outcome() == Outcome.PASSED_EMPTY) {
+                return;
+            }
+            int occurrence = signatureCounts.merge(verdict.getSignature(), 1, Integer::sum);
+            if (occurrence
+                    <= (verdict.outcome() == Outcome.WRONG_ANSWER
+                            ? MAXIMUM_REPORTED_WRONG_ANSWERS
+                            : MAXIMUM_REPORTS_PER_SIGNATURE)) {
+                boolean isEngineFault =
+                        verdict.outcome() == Outcome.WRONG_ANSWER || verdict.outcome() == Outcome.ENGINE_FAILED;
+                reportFailure(index, query, verdict, isEngineFault ? MAXIMUM_MINIMIZATION_STEPS : 0);
+            }
+        }
+
+        private GeneratedQuery generateQuery(int index, Set<Long> simplifiedIds, List<Long> visitedIds) {
+            return QueryGenerator.generate(catalog, new Choices(seed << 32 | index, simplifiedIds, visitedIds));
+        }
+
+        /** Simplifies one decision after another, and keeps each simplification under which the failure remains. */
+        private void reportFailure(int index, GeneratedQuery original, Verdict originalVerdict, int maximumSteps) {
+            GeneratedQuery query = original;
+            Verdict verdict = originalVerdict;
+            Set<Long> simplifiedIds = new HashSet<>();
+            List<Long> visitedIds = new ArrayList<>();
+            generateQuery(index, simplifiedIds, visitedIds);
+            for (int position = 0, step = 0; position < visitedIds.size() && step < maximumSteps; position++) {
+                long id = visitedIds.get(position);
+                List<Long> candidateIds = new ArrayList<>();
+                simplifiedIds.add(id);
+                GeneratedQuery candidate = generateQuery(index, simplifiedIds, candidateIds);
+                Verdict candidateVerdict =
+                        candidate.sql().length() < query.sql().length() ? checkQuery(candidate) : null;
+                step += candidateVerdict == null ? 0 : 1;
+                if (candidateVerdict != null && candidateVerdict.getSignature().equals(verdict.getSignature())) {
+                    query = candidate;
+                    verdict = candidateVerdict;
+                    visitedIds = candidateIds;
+                    position--;
+                } else {
+                    simplifiedIds.remove(id);
+                }
+            }
+            log.printf(
+                    "%s seed %d query %d: %.600s%n  SQL: %s%n  reference: %s%n",
+                    verdict.outcome(), seed, index, verdict.detail(), query.sql(), query.referenceSql());
+        }
+
+        private Verdict checkQuery(GeneratedQuery query) {
+            List<? extends List<?>> actual;
+            try {
+                actual = engine.executeQuery(query.sql());
+            } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+                Throwable cause = Throwables.getRootCause(failure);
+                return new Verdict(
+                        Outcome.ENGINE_FAILED,
+                        failure + "\n  at "
+                                + Arrays.stream(cause.getStackTrace()).limit(3).toList());
+            }
+            ResultComparator comparator = new ResultComparator(query);
+            Optional<String> difference;
+            try {
+                difference = comparator.findDifference(actual, reference.executeQuery(query.referenceSql()));
+            } catch (SQLException failure) {
+                return new Verdict(Outcome.REFERENCE_FAILED, failure.getMessage());
+            }
+            if (difference.isEmpty()) {
+                return new Verdict(actual.isEmpty() ? Outcome.PASSED_EMPTY : Outcome.PASSED, "");
+            }
+            try {
+                if (secondReference != reference
+                        && comparator
+                                .findDifference(actual, secondReference.executeQuery(query.referenceSql()))
+                                .isEmpty()) {
+                    return new Verdict(Outcome.PASSED_WITHOUT_REFERENCE_OPTIMIZER, difference.get());
+                }
+            } catch (SQLException failure) {
+                return new Verdict(
+                        Outcome.WRONG_ANSWER, difference.get() + "; no second opinion: " + failure.getMessage());
+            }
+            return new Verdict(Outcome.WRONG_ANSWER, difference.get());
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package org.skyshard.testing.fuzz;
+
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether rows are a right answer to a generated query. Each row must match its own reference row among those
+ * that tie with the reference row at its position, which allows any order of ties and any choice of them by a LIMIT.
+ */
+final class ResultComparator {
+    private static final double RELATIVE_TOLERANCE = 1e-9;
+    private static final double TOLERANCE_PER_MAGNITUDE = 1e-12;
+    private static final double MAXIMUM_ABSOLUTE_TOLERANCE = 1;
+
+    private final GeneratedQuery query;
+    private final List<Term> outputs;
+
+    ResultComparator(GeneratedQuery query) {
+        this.query = query;
+        outputs = query.outputs();
+    }
+
+    /** Returns the first difference, if any. Values are Java objects or CSV text. */
+    Optional<String> findDifference(List<? extends List<?>> actualRows, List<? extends List<?>> referenceRows) {
+        long expectedCount = Math.clamp(referenceRows.size() - query.offset(), 0, query.limit());
+        if (actualRows.size() != expectedCount) {
+            return Optional.of("row count " + actualRows.size() + ", expected " + expectedCount);
+        }
+        List<Term> referenceColumns =
+                Stream.concat(outputs.stream(), query.sortKeys().stream()).toList();
+        List<List<Object>> expected = referenceRows.stream()
+                .map(row -> normalizeRow(row, referenceColumns))
+                .toList();
+        int position = 0;
+        for (int start = 0, end; position < actualRows.size(); start = end) {
+            end = start + 1;
+            while (end < expected.size() && isTie(expected.get(end - 1), expected.get(end))) {
+                end++;
+            }
+            Map<List<Object>, NavigableMap<Double, List<List<Object>>>> ties = new HashMap<>();
+            for (List<Object> row : expected.subList(start, end)) {
+                ties.computeIfAbsent(getExactKey(row), _ -> new TreeMap<>())
+                        .computeIfAbsent(sumInexactValues(row, false), _ -> new ArrayList<>())
+                        .add(row);
+            }
+            for (; position < actualRows.size() && position + query.offset() < end; position++) {
+                if (actualRows.get(position).size() != outputs.size()) {
+                    return Optional.of(
+                            "column count " + actualRows.get(position).size() + ", expected " + outputs.size());
+                }
+                List<Object> row = normalizeRow(actualRows.get(position), outputs);
+                if (!removeMatch(ties.getOrDefault(getExactKey(row), Collections.emptyNavigableMap()), row)) {
+                    return Optional.of("unexpected row " + row + " at " + position + ", nearest unmatched "
+                            + findNearest(ties.values(), row));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns a BigDecimal, Double, String, Boolean, Long (microseconds) or null. CSV has no empty string. */
+    static Object normalizeValue(Object value, Term.Kind kind) {
+        if (value == null || value.equals("")) {
+            return null;
+        }
+        String text = value.toString();
+        return switch (kind) {
+            case INTEGER -> new BigDecimal(text).stripTrailingZeros();
+            case DOUBLE ->
+                (value instanceof Number number
+                                ? number.doubleValue()
+                                : Double.parseDouble(text.replaceFirst("(?i)inf(inity)?", "Infinity")))
+                        + 0.0;
+            case STRING -> text;
+            case BOOLEAN -> List.of("true", "t", "1").contains(text.toLowerCase(Locale.ROOT));
+            case TIMESTAMP ->
+                value instanceof Long
+                        ? value
+                        : ChronoUnit.MICROS.between(
+                                LocalDateTime.of(1970, 1, 1, 0, 0), LocalDateTime.parse(text.replace(' ', 'T')));
+        };
+    }
+
+    private static List<Object> normalizeRow(List<?> row, List<Term> columns) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index ->
+                        normalizeValue(row.get(index), columns.get(index).kind()))
+                .toList();
+    }
+
+    private boolean isTie(List<Object> first, List<Object> second) {
+        for (int key = 0; key < query.sortKeys().size(); key++) {
+            Term term = query.sortKeys().get(key);
+            int column = outputs.size() + key;
+            if (term.exact()
+                    ? !Objects.equals(first.get(column), second.get(column))
+                    : !isMatch(first.get(column), second.get(column), term)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private List<Object> getExactKey(List<Object> row) {
+        return IntStream.range(0, outputs.size())
+                .mapToObj(index -> !(row.get(index) instanceof Double number)
+                        ? row.get(index)
+                        : outputs.get(index).exact() ? (Object) number.floatValue() : "inexact")
+                .toList();
+    }
+
+    /** Returns the sum of the finite inexact values, or of generous tolerances for them. */
+    private double sumInexactValues(List<Object> row, boolean tolerances) {
+        double sum = 0;
+        for (int index = 0; index < outputs.size(); index++) {
+            if (!outputs.get(index).exact() && row.get(index) instanceof Double number && Double.isFinite(number)) {
+                sum += tolerances ? getTolerance(number, outputs.get(index)) + 1e-7 * Math.abs(number) : number;
+            }
+        }
+        return sum;
+    }
+
+    private boolean removeMatch(NavigableMap<Double, List<List<Object>>> candidates, List<Object> row) {
+        double sum = sumInexactValues(row, false);
+        double tolerance = sumInexactValues(row, true);
+        List<Double> keys = new ArrayList<>(
+                candidates.subMap(sum - tolerance, true, sum + tolerance, true).keySet());
+        keys.sort(Comparator.comparingDouble(key -> Math.abs(key - sum)));
+        for (double key : keys) {
+            List<List<Object>> rows = candidates.get(key);
+            for (int index = rows.size() - 1; index >= 0; index--) {
+                if (countMatches(row, rows.get(index)) == outputs.size()) {
+                    rows.remove(index);
+                    if (rows.isEmpty()) {
+                        candidates.remove(key);
+                    }
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private List<Object> findNearest(
+            Collection<NavigableMap<Double, List<List<Object>>>> candidates, List<Object> row) {
+        return candidates.stream()
+                .flatMap(map -> map.values().stream())
+                .flatMap(List::stream)
+                .max(Comparator.comparingLong(other -> countMatches(row, other)))
+                .orElse(List.of());
+    }
+
+    private long countMatches(List<Object> actual, List<Object> expected) {
+        return IntStream.range(0, outputs.size())
+                .filter(index -> isMatch(actual.get(index), expected.get(index), outputs.get(index)))
+                .count();
+    }
+
+    /** The reference widens REAL, whose shortest text reads back as another double. */
+    private static boolean isMatch(Object actual, Object expected, Term term) {
+        if (actual instanceof Double first && expected instanceof Double second && !first.equals(second)) {
+            return first.floatValue() == second && Double.parseDouble(Float.toString(first.floatValue())) == first
+                    || !term.exact()
+                            && Double.isFinite(second)
+                            && Math.abs(first - second) <= getTolerance(second, term);
+        }
+        return Objects.equals(actual, expected);
+    }
+
+    private static double getTolerance(double value, Term term) {
+        double magnitude = Double.isFinite(term.magnitude()) ? term.magnitude() : 1000;
+        return RELATIVE_TOLERANCE * Math.abs(value)
+                + Math.min(MAXIMUM_ABSOLUTE_TOLERANCE, TOLERANCE_PER_MAGNITUDE * (magnitude + 100));
+    }
+}

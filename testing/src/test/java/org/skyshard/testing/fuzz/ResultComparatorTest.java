@@ -1,0 +1,42 @@
+package org.skyshard.testing.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ResultComparatorTest {
+    private static final Term NUMBER = new Term(Term.Kind.INTEGER, "");
+    private static final List<Term> OUTPUTS = List.of(NUMBER, new Term(Term.Kind.DOUBLE, "", 1, false));
+    /** Two outputs and a sort key. */
+    private static final List<List<Object>> REFERENCE =
+            List.of(List.of(1, 0.1, 10), List.of(2, 0.2, 20), List.of(3, 0.3, 20), List.of(4, 0.4, 30));
+
+    @Test
+    void acceptsEitherTieAndRoundingErrors() {
+        assertThat(findDifference(List.of("2", "0.2"))).isEmpty();
+        assertThat(findDifference(List.of("3", "0.30000000000000004"))).isEmpty();
+    }
+
+    @Test
+    void rejectsWrongPositionValueOrCount() {
+        assertThat(findDifference(List.of("4", "0.4"))).isPresent();
+        assertThat(findDifference(List.of("2", "0.2000001"))).isPresent();
+        assertThat(findDifference(Arrays.asList("2", null))).isPresent();
+        assertThat(findDifference()).isPresent();
+    }
+
+    @Test
+    void rejectsRepeatedRow() {
+        GeneratedQuery query = new GeneratedQuery("", "", OUTPUTS, List.of(), 0, 2);
+        assertThat(new ResultComparator(query).findDifference(List.of(List.of(1, 0.1), List.of(1, 0.1)), REFERENCE))
+                .isPresent();
+    }
+
+    private static Optional<String> findDifference(List<?>... rows) {
+        return new ResultComparator(new GeneratedQuery("", "", OUTPUTS, List.of(NUMBER), 1, 1))
+                .findDifference(Arrays.asList(rows), REFERENCE);
+    }
+}

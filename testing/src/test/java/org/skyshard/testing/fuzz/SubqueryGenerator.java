@@ -1,0 +1,90 @@
+package org.skyshard.testing.fuzz;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.skyshard.testing.fuzz.Term.Kind;
+
+/** Generates scalar, IN, EXISTS and quantified subqueries, correlated or not. */
+final class SubqueryGenerator {
+    private final QueryGenerator generator;
+    private int remainingCount = 3;
+    private int suppressionDepth;
+
+    SubqueryGenerator(QueryGenerator generator) {
+        this.generator = generator;
+    }
+
+    /** The FROM and WHERE clauses of a subquery. */
+    private record Body(Scope scope, String sql) {}
+
+    boolean isAllowed() {
+        return remainingCount > 0 && suppressionDepth == 0;
+    }
+
+    <T> T runWithoutSubqueries(Supplier<T> action) {
+        suppressionDepth++;
+        T result = action.get();
+        suppressionDepth--;
+        return result;
+    }
+
+    Term generateScalar(Choices choices, Scope outer, Kind kind) {
+        Body body = generateBody(choices, outer, 60);
+        if (!choices.pickChance(25)) {
+            for (int attempt = 0; attempt < 6; attempt++) {
+                Term aggregate = generator.aggregates.generateAggregate(choices, body.scope());
+                if (aggregate.kind() == kind) {
+                    return aggregate.withSql("(SELECT " + aggregate + body.sql() + ")");
+                }
+            }
+        }
+        Term value = generator
+                .expressions
+                .generateExact(choices, body.scope(), kind, 0)
+                .withOrigin("");
+        return value.withSql("(SELECT {TOP 1 @}" + value + body.sql() + " ORDER BY 1"
+                + AggregateGenerator.generateDirection(choices) + "{@ LIMIT 1})");
+    }
+
+    String generatePredicate(Choices choices, Scope outer) {
+        int alternative = choices.pickIndex(8);
+        Body body = generateBody(choices, outer, alternative < 3 ? 90 : 30);
+        List<List<Term>> pairs = RelationGenerator.findComparablePairs(outer, body.scope());
+        if (alternative < 3 || pairs.isEmpty()) {
+            return choices.pickText("EXISTS (SELECT ", "NOT EXISTS (SELECT ") + choices.pickText("1", "*") + body.sql()
+                    + ")";
+        }
+        List<Term> pair = choices.pickElement(pairs);
+        String operator = alternative < 7
+                ? choices.pickText(" IN ", " NOT IN ")
+                : choices.pickText(" < ", " >= ", " = ", " <> ") + choices.pickText("ANY ", "ALL ");
+        String grouping =
+                choices.pickChance(20) ? " GROUP BY " + pair.get(1) + " HAVING COUNT(*) > " + choices.pickIndex(4) : "";
+        return pair.get(0) + operator + "(SELECT " + pair.get(1) + body.sql() + grouping + ")";
+    }
+
+    private Body generateBody(Choices parent, Scope outer, int correlatedPercent) {
+        Choices choices = parent.fork();
+        remainingCount--;
+        RelationGenerator.Source source = generator.relations.generateItem(choices, choices.pickChance(25) ? 1 : 0);
+        Scope inner = source.scope();
+        List<String> conditions = new ArrayList<>();
+        if (outer.correlatable() && choices.pickChance(correlatedPercent)) {
+            RelationGenerator.JoinCondition correlation = generator.relations.generateCondition(choices, outer, inner);
+            if (correlation != null) {
+                conditions.add(correlation.sql());
+            }
+        }
+        if (choices.pickChance(60)) {
+            // A nested subquery may refer to both enclosing queries.
+            boolean nested =
+                    !conditions.isEmpty() && outer.rowCount() * inner.rowCount() < 30_000 && choices.pickChance(40);
+            conditions.add(generator.predicates.generate(
+                    choices, nested ? inner.combine(outer, outer.rowCount() * inner.rowCount()) : inner, 1));
+        }
+        return new Body(
+                inner,
+                " FROM " + source.sql() + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions)));
+    }
+}
