@@ -1,0 +1,336 @@
+package org.skyshard.coordinator.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.HashMultiset;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.Sphere;
+import org.skyshard.ingest.generator.HollisSchema;
+import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.shuffle.UnitStore;
+import org.skyshard.storage.RowLocation;
+
+class ReleaseLoadTest {
+    @TempDir
+    static Path directory;
+
+    private static LoadCluster cluster;
+    private static SampleCatalog catalog;
+    private static StoredRelease reference;
+
+    @BeforeAll
+    static void loadReference() throws IOException {
+        cluster = new LoadCluster(directory);
+        catalog = new SampleCatalog(Files.createDirectory(directory.resolve("input")));
+        cluster.getReleases().startLoad(catalog.createRequest("reference"));
+        reference = cluster.readRelease("reference");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void removeListener() {
+        cluster.setUnitListener((_, _) -> {});
+    }
+
+    @Test
+    void storesEveryRowOnceOnEveryReplica() throws IOException {
+        assertThat(reference.manifest().getChunkCount()).isGreaterThan(20);
+        catalog.tables.forEach((table, rows) -> assertThat(reference.readRows(table).stream()
+                        .sorted(Comparator.comparing(row -> (Long) row.get(1)))
+                        .toList())
+                .isEqualTo(rows));
+        assertThat(reference.readRows("filter")).isEqualTo(catalog.tables.get("filter"));
+        assertThat(reference
+                        .manifest()
+                        .getSchema()
+                        .getTable("epoch")
+                        .statistics()
+                        .getFirst()
+                        .nullCount())
+                .isEqualTo(catalog.tables.get("epoch").stream()
+                        .filter(row -> row.getFirst() == null)
+                        .count());
+        assertThat(reference.placement().getReplicaCount()).isEqualTo(2);
+        reference.assertReplicasIntact();
+        assertThat(reference
+                        .fileRoots()
+                        .apply("worker-0")
+                        .resolve(UnitStore.getStagingPrefix(reference.manifest().getDirectory())))
+                .doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"star,epoch", "star,note", "named,alias"})
+    void ordersChildrenByParentAndIndexesEveryId(String parent, String child) {
+        for (int chunk = 0; chunk < reference.manifest().getChunkCount(); chunk++) {
+            List<List<Object>> parents = reference.readRows(parent, chunk);
+            assertThat(parents)
+                    .isSortedAccordingTo(Comparator.comparingLong((List<Object> row) ->
+                                    Healpix.getIndex(29, (double) row.get(2), (double) row.get(3)))
+                            .thenComparing(row -> (Long) row.get(1)));
+            List<Object> ids = parents.stream().map(List::getFirst).toList();
+            List<List<Object>> children = reference.readRows(child, chunk);
+            assertThat(children)
+                    .isSortedAccordingTo(Comparator.comparingLong((List<Object> row) ->
+                                    Integer.toUnsignedLong(new ArrayList<>(ids).indexOf(row.getFirst())))
+                            .thenComparing(row -> Objects.toString(row.getFirst(), "~"))
+                            .thenComparing(row -> (Long) row.get(1)));
+            for (Object id : children.stream()
+                    .map(List::getFirst)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList()) {
+                assertThat(reference.findId(parent, id))
+                        .containsExactly(
+                                new RowLocation(chunk, ids.contains(id) ? ids.indexOf(id) : RowLocation.ORPHANS));
+            }
+        }
+    }
+
+    @Test
+    void overlapHoldsEveryNeighborOfAnyTable() {
+        int crossingCount = 0;
+        for (int chunk = 0; chunk < reference.manifest().getChunkCount(); chunk++) {
+            List<List<Object>> stars = reference.readRows("star", chunk);
+            List<List<Object>> probes = Stream.concat(stars.stream(), reference.readRows("named", chunk).stream())
+                    .toList();
+            Set<List<Object>> expected = catalog.tables.get("star").stream()
+                    .filter(star -> probes.stream()
+                            .anyMatch(probe -> Sphere.getDistance(
+                                            (double) star.get(2), (double) star.get(3), (double) probe.get(2), (double)
+                                                    probe.get(3))
+                                    <= SampleCatalog.MARGIN))
+                    .collect(Collectors.toSet());
+            stars.forEach(expected::remove);
+            assertThat(reference.readOverlap("star", chunk))
+                    .doesNotHaveDuplicates()
+                    .noneMatch(stars::contains)
+                    .containsAll(expected);
+            crossingCount += expected.size();
+        }
+        assertThat(crossingCount).isGreaterThan(100);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {"PHASE_UNSPECIFIED", "UNRECOGNIZED"},
+            mode = EnumSource.Mode.EXCLUDE)
+    void resumesAfterTheCoordinatorStopsInEachPhase(Phase phase) throws IOException {
+        String name = "resumed_" + phase;
+        LoadRequest request = catalog.createRequest(name);
+        AtomicBoolean stopped = new AtomicBoolean();
+        CountDownLatch restarted = new CountDownLatch(1);
+        cluster.setUnitListener((_, unitPhase) -> {
+            if (unitPhase == phase && stopped.compareAndSet(false, true)) {
+                cluster.restartReleaseService();
+                restarted.countDown();
+            }
+        });
+        long reusedCount = cluster.sumCounter("ingest_units_reused");
+        cluster.getReleases().startLoad(request);
+        await().atMost(Duration.ofMinutes(1)).until(() -> restarted.getCount() == 0);
+        assertThatThrownBy(() -> cluster.getReleases().publishRelease(name)).isInstanceOf(SkyshardException.class);
+        assertThatThrownBy(() -> cluster.getReleases().startLoad(new LoadRequest(request.manifest(), null)))
+                .hasMessageContaining("unfinished load with other files or options");
+
+        cluster.getReleases().startLoad(request);
+        assertEqualsReference(name);
+        assertThat(cluster.sumCounter("ingest_units_reused") - reusedCount)
+                .isGreaterThanOrEqualTo(phase == Phase.INSPECT ? 0 : 12);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {"PHASE_UNSPECIFIED", "UNRECOGNIZED"},
+            mode = EnumSource.Mode.EXCLUDE)
+    void finishesAfterLosingAWorkerInEachPhase(Phase phase) throws IOException {
+        String name = "retried_" + phase;
+        AtomicReference<String> lostWorker = new AtomicReference<>();
+        cluster.setUnitListener((worker, unitPhase) -> {
+            String victim = LoadCluster.WORKER_IDS.get((LoadCluster.WORKER_IDS.indexOf(worker) + 1) % 3);
+            if (unitPhase == phase && lostWorker.compareAndSet(null, victim)) {
+                cluster.stopWorker(victim);
+            }
+        });
+        cluster.getReleases().startLoad(catalog.createRequest(name));
+        try {
+            assertEqualsReference(name);
+        } finally {
+            cluster.startWorker(lostWorker.get());
+        }
+    }
+
+    @Test
+    void rerunsUnitsWhoseShuffleFilesAreDamaged() throws IOException {
+        AtomicInteger damagedCount = new AtomicInteger();
+        AtomicBoolean started = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.WRITE_REPLICATED && started.compareAndSet(false, true)) {
+                try {
+                    for (Path file : cluster.listFiles().stream()
+                            .filter(path -> path.getParent().endsWith("route_rows"))
+                            .limit(2)
+                            .toList()) {
+                        byte[] bytes = Files.readAllBytes(file);
+                        // The first block, and the last index entry.
+                        bytes[damagedCount.getAndIncrement() == 0 ? 20 : bytes.length - 70] ^= 1;
+                        Files.write(file, bytes);
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        });
+        cluster.getReleases().startLoad(catalog.createRequest("damaged"));
+        assertEqualsReference("damaged");
+        assertThat(damagedCount).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "17,1,2 | b.csv, row 5001, column id: duplicate ID 17, which is also in a.csv, row 18",
+                ",1,2 | b.csv, row 5001, column id: the ID is NULL",
+                "-1,1,90.5 | b.csv, row 5001, column dec: invalid position 90.5; expected degrees from -90 to 90",
+                "-1,-999,2 | b.csv, row 5001, column ra: invalid position -999.0; expected degrees from -360 to 360",
+                "-1,,2 | b.csv, row 5001, column ra: invalid position NULL or NaN; expected degrees from -360 to 360",
+                "-1,12:30:00,2 | b.csv, row 5001, column ra: '12:30:00' is not a valid DOUBLE"
+            })
+    void invalidRowFailsTheLoadAndLeavesNothing(String row, String message, @TempDir Path input) throws IOException {
+        Files.writeString(input.resolve("a.csv"), formatRows(0, 100));
+        Files.writeString(input.resolve("b.csv"), formatRows(100, 5100) + row);
+        Set<Path> filesBefore = Set.copyOf(cluster.listFiles());
+        cluster.getReleases().startLoad(createRequest(input, "invalid"));
+        assertThat(cluster.waitForLoad("invalid"))
+                .extracting(LoadStatus::errorCode, LoadStatus::message)
+                .containsExactly(ErrorCode.INVALID_INPUT, message);
+        assertThat(cluster.getReleases().listReleases())
+                .noneMatch(release -> release.name().equals("invalid"));
+        await().ignoreExceptions()
+                .atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(cluster.listFiles())
+                        .filteredOn(file -> file.toString().contains(".staging"))
+                        .isSubsetOf(filesBefore));
+    }
+
+    @Test
+    void normalizesRaAndReloadsADroppedName(@TempDir Path input) throws IOException {
+        Files.writeString(input.resolve("a.csv"), "ID,RA,Dec\n1,360,0\n2,-10.5,-90\n3,-1e-20,90\n");
+        LoadRequest request = createRequest(input, "reloaded");
+        cluster.getReleases().startLoad(request);
+        assertThat(cluster.readRelease("reloaded").readRows("t"))
+                .containsExactlyInAnyOrder(List.of(1L, 0.0, 0.0), List.of(2L, 349.5, -90.0), List.of(3L, 0.0, 90.0));
+        assertThat(cluster.getReleases().startLoad(request).state()).isEqualTo(LoadStatus.State.STAGED);
+
+        Files.writeString(input.resolve("a.csv"), "id,ra,dec\n");
+        assertThatThrownBy(() -> cluster.getReleases().startLoad(request)).hasMessageContaining("reloaded");
+        assertThat(cluster.getReleases().dropRelease("reloaded")).isTrue();
+        cluster.getReleases().startLoad(request);
+        assertThat(cluster.readRelease("reloaded").readRows("t")).isEmpty();
+    }
+
+    @Test
+    void droppingCancelsALoad() throws IOException {
+        AtomicBoolean dropped = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.WRITE_CHUNKS && dropped.compareAndSet(false, true)) {
+                cluster.getReleases().dropRelease("cancelled");
+            }
+        });
+        cluster.getReleases().startLoad(catalog.createRequest("cancelled"));
+        assertThat(cluster.waitForLoad("cancelled").errorCode()).isEqualTo(ErrorCode.CONFLICT);
+        await().until(() -> cluster.getReleases().listReleases().stream()
+                .noneMatch(release -> release.name().equals("cancelled")));
+    }
+
+    @Test
+    void generatedReleaseMatchesItsTotalsAndSurvivesExport(@TempDir Path output) throws IOException {
+        cluster.getReleases()
+                .startGeneration(new GenerateRequest(
+                        "generated", 2000, 3L, 4.0, 100, 0.05, null, new LoadOptions(1, 100_000L, null)));
+        StoredRelease generated = cluster.readRelease("generated");
+        assertThat(cluster.waitForLoad("generated").totals())
+                .containsEntry(
+                        "SELECT COUNT(*) FROM detection",
+                        String.valueOf(generated.readRows("detection").size()));
+        try (ReleaseContents contents = cluster.getReleases().openRelease("generated")) {
+            ReleaseContents.Export export = contents.planExport();
+            for (ReleaseContents.ExportFile file : export.files()) {
+                try (InputStream bytes = contents.openFile(file.table(), file.chunk())) {
+                    Files.copy(
+                            bytes,
+                            Files.createDirectories(output.resolve(file.table()))
+                                    .resolve(file.chunk() + ".parquet"));
+                }
+            }
+            Files.writeString(
+                    output.resolve("release.yaml"), export.manifest().replace("release: generated", "release: copy"));
+        }
+        cluster.getReleases()
+                .startLoad(new LoadRequest(output.resolve("release.yaml").toString(), new LoadOptions(3, null, 0)));
+        StoredRelease copy = cluster.readRelease("copy");
+        for (TableSchema table : HollisSchema.TABLES) {
+            assertThat(copy.manifest().getSchema().getTable(table.name()).columns())
+                    .isEqualTo(table.columns());
+            assertThat(HashMultiset.create(copy.readRows(table.name())))
+                    .isEqualTo(HashMultiset.create(generated.readRows(table.name())));
+        }
+    }
+
+    private static void assertEqualsReference(String name) throws IOException {
+        StoredRelease release = cluster.readRelease(name);
+        assertThat(release.getChecksums()).isEqualTo(reference.getChecksums());
+        assertThat(release.placement().getReplicaCount()).isEqualTo(2);
+        release.assertReplicasIntact();
+    }
+
+    private static String formatRows(int firstId, int endId) {
+        return IntStream.range(firstId, endId)
+                .mapToObj(id -> id + "," + id % 360 + ",1.5\n")
+                .collect(Collectors.joining("", "id,ra,dec\n", ""));
+    }
+
+    private static LoadRequest createRequest(Path input, String release) throws IOException {
+        String manifest = "release: " + release
+                + "\ntables:\n- {name: t, kind: partitioned, files: '*.csv', id_column: id, ra_column: ra, dec_column: dec}\n";
+        return new LoadRequest(
+                Files.writeString(input.resolve("release.yaml"), manifest).toString(), null);
+    }
+}
