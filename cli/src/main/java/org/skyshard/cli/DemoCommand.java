@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.cluster.ClusterLayout;
 import org.skyshard.cli.cluster.LocalCluster;
+import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.release.ReleaseState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -74,7 +76,14 @@ final class DemoCommand implements Callable<Integer> {
 
     private int publishCatalog(String url) {
         System.out.println("\n2/3 Generating and publishing the release " + RELEASE_NAME);
-        // EXISTING
+        try (ReleaseClient client = new ReleaseClient(url)) {
+            if (client.listReleases().stream()
+                    .anyMatch(release ->
+                            release.name().equals(RELEASE_NAME) && release.state() != ReleaseState.LOADING)) {
+                System.out.println("It exists from an earlier run.");
+                return Main.runCommand("release", "publish", RELEASE_NAME, "--url=" + url);
+            }
+        }
         return Main.runCommand(
                 "release", "generate", RELEASE_NAME, "--url=" + url, "--objects=" + objectCount, "--publish");
     }

@@ -64,6 +64,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
             List.of(
                             "org.apache.zookeeper.ClientCnxn",
                             "org.apache.zookeeper.ClientCnxnSocketNetty",
+                            "org.apache.zookeeper.server.quorum.LearnerHandler",
                             "org.apache.curator")
                     .forEach(name -> loggers.getLogger(name).setLevel(Level.OFF));
             loggers.getLogger("org.apache.zookeeper").setLevel(Level.ERROR);

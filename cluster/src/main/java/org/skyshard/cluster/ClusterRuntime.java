@@ -204,14 +204,14 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
     }
 
     private static NodeInfo describeNode(NodeConfiguration configuration, int rpcPort) {
-        String scheme = configuration.credentialsDirectory() == null ? "http://" : "https://";
+
         String url = configuration.role() != NodeRole.COORDINATOR
                 ? ""
                 : configuration
                         .settings()
                         .getString(
                                 "http.url",
-                                scheme
+                                "http://"
                                         + HostAndPort.fromParts(
                                                 configuration.advertisedHost(), configuration.httpPort()));
         return new NodeInfo(

@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.Main;
 import org.skyshard.cli.node.JvmOptions;
+import org.skyshard.cli.node.NodeUrls;
 import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.Settings;
 import org.skyshard.common.SkyshardException;
 
 /** One node of a local cluster. Its process is found again through a PID file. */
@@ -32,7 +34,9 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
 
     /** Returns a coordinator's base URL, or null for another role. */
     public @Nullable String getUrl() {
-        return role == NodeRole.COORDINATOR ? "http://127.0.0.1:" + getHttpPort() : null;
+        return role == NodeRole.COORDINATOR
+                ? NodeUrls.formatUrl(new Settings(layout.settings()), "127.0.0.1", getHttpPort())
+                : null;
     }
 
     /** Returns the running process. A terminated but unreaped process, or another one with a reused PID, is not it. */

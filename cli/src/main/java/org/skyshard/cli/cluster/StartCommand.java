@@ -117,6 +117,10 @@ final class StartCommand implements Callable<Integer> {
         Map<String, String> mergedSettings = new HashMap<>(base.settings());
         mergedSettings.putAll(settings);
         mergedSettings.values().removeIf(String::isEmpty);
+        // The nodes have another working directory.
+        mergedSettings.computeIfPresent(
+                "http.configuration",
+                (_, file) -> Path.of(file).toAbsolutePath().toString());
         return new ClusterLayout(
                 ClusterLayout.FORMAT_VERSION,
                 base.metadataAddresses(),

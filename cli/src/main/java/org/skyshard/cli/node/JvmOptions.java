@@ -38,8 +38,10 @@ public final class JvmOptions {
                 // Column buffers below half a region are allocated in the young generation.
                 "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 32) + "m",
                 // An idle node returns its heap to the operating system.
-                "-XX:G1PeriodicGCInterval=60000",
-                "-XX:TrimNativeHeapInterval=60000",
+                "-XX:G1PeriodicGCInterval=20000",
+                "-XX:MinHeapFreeRatio=30",
+                "-XX:MaxHeapFreeRatio=60",
+                "-XX:TrimNativeHeapInterval=20000",
                 // Writes to the mapped statistics file can stall a safepoint behind a busy disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Djava.awt.headless=true",

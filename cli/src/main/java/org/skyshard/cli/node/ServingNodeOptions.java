@@ -60,6 +60,9 @@ final class ServingNodeOptions {
                             .resolve(CredentialsCommand.HTTP_CONFIGURATION_FILE)
                             .toString());
         }
+        if (role == NodeRole.COORDINATOR) {
+            settings.putIfAbsent("http.url", NodeUrls.formatUrl(new Settings(settings), host, httpPort));
+        }
         Path directory = options.directory.toAbsolutePath().normalize();
         return new NodeConfiguration(
                 id != null ? id : (host + "-" + directory.getFileName()).replaceAll("[^A-Za-z0-9._-]", "_"),
