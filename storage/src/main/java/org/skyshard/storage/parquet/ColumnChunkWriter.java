@@ -28,6 +28,7 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.parquet.ColumnValues.WordRange;
 
@@ -69,7 +70,7 @@ final class ColumnChunkWriter {
         long chunkOffset = output.getCount();
         boolean coded = !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
                 && dictionary.tryBuild(words, valueCount);
-        PageEntry dictionaryPage = coded ? writeDictionaryPage(values) : PageEntry.ABSENT;
+        PageEntry dictionaryPage = coded ? writeDictionaryPage(values, valueCount) : PageEntry.ABSENT;
         List<PageEntry> pages = new ArrayList<>();
         List<PageLocation> locations = new ArrayList<>();
         List<@Nullable WordRange> ranges = new ArrayList<>();
@@ -149,12 +150,15 @@ final class ColumnChunkWriter {
         return Encoding.PLAIN;
     }
 
-    private PageEntry writeDictionaryPage(ColumnValues values) throws IOException {
+    private PageEntry writeDictionaryPage(ColumnValues values, int valueCount) throws IOException {
+        WordRange range = values.vector() instanceof IntColumn && dictionary.tryMakeConsecutive(words, valueCount)
+                ? new WordRange(dictionary.getEntries()[0], dictionary.getEntries()[dictionary.getSize() - 1])
+                : null;
         body.reset();
         values.writePlain(dictionary.getEntries(), 0, dictionary.getSize(), body);
         PageHeader pageHeader = new PageHeader(PageType.DICTIONARY_PAGE, body.size(), body.size())
                 .setDictionary_page_header(new DictionaryPageHeader(dictionary.getSize(), Encoding.PLAIN));
-        return writePage(pageHeader, dictionary.getSize(), Encoding.PLAIN, values, null);
+        return writePage(pageHeader, dictionary.getSize(), Encoding.PLAIN, values, range);
     }
 
     private PageEntry writePage(

@@ -55,6 +55,17 @@ final class DecodeKernels {
         }
     }
 
+    /** Stores {@code base} plus each of {@code codes[first, first + count)}. The target needs no padding. */
+    static void addBase(int base, int[] codes, int first, int[] target, int targetOffset, int count) {
+        int index = 0;
+        for (; VECTORIZED && index < INTS.loopBound(count); index += INTS.length()) {
+            IntVector.fromArray(INTS, codes, first + index).add(base).intoArray(target, targetOffset + index);
+        }
+        for (; index < count; index++) {
+            target[targetOffset + index] = base + codes[first + index];
+        }
+    }
+
     /** Copies the dictionary entries of 4 or 8 bytes for {@code codes[first, first + count)} to the target's start. */
     static void gatherValues(byte[] dictionary, int width, int[] codes, int first, int count, byte[] target) {
         if (width == Integer.BYTES) {

@@ -34,6 +34,19 @@ final class NumberDecoder extends ColumnDecoder {
 
     @Override
     void decodeSpan(int targetRow, int rowCount) {
+        if (page.isCoded() && page.getValueCount() == rowCount) {
+            PageEntry dictionary = page.getDictionaryEntry();
+            if (dictionary.minimum() <= dictionary.maximum()) {
+                DecodeKernels.addBase(
+                        (int) dictionary.minimum(),
+                        page.getCodes(),
+                        page.getFirstValue(),
+                        (int[]) values,
+                        targetRow,
+                        rowCount);
+                return;
+            }
+        }
         byte[] source = page.getPlainBytes();
         int offset = page.getPlainOffset() + page.getFirstValue() * width;
         if (page.isCoded()) {

@@ -86,6 +86,10 @@ final class PageCursor {
         return codes;
     }
 
+    PageEntry getDictionaryEntry() {
+        return directory.getDictionaryPage(column, rowGroup);
+    }
+
     Object getDictionary() {
         return table.getDictionary(column, rowGroup);
     }

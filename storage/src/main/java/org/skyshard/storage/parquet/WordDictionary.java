@@ -1,6 +1,7 @@
 package org.skyshard.storage.parquet;
 
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 
 /** Assigns dictionary codes to 64-bit words in order of first use. Reusable, by one thread. */
 final class WordDictionary {
@@ -8,6 +9,11 @@ final class WordDictionary {
     private static final int MAX_SIZE = 1 << 15;
     /** The mean number of uses of an entry below which a dictionary saves too little. */
     private static final int MIN_USE_COUNT = 4;
+
+    /** Among this many words, a dictionary of MAX_SIZE equally frequent entries gives about 250 repeats. */
+    private static final int SAMPLE_COUNT = 4096;
+
+    private static final int MIN_SAMPLE_REPEAT_COUNT = 64;
 
     private long[] entries = new long[0];
     /** Open addressing; a slot holds code + 1, or 0 if it is empty. */
@@ -25,7 +31,7 @@ final class WordDictionary {
         int slotCount = Integer.highestOneBit(limit) * 8;
         if (codes.length < count) {
             codes = new long[count];
-            entries = new long[limit];
+            entries = new long[2 * limit];
             slots = new char[slotCount];
         }
         Arrays.fill(slots, 0, slotCount, (char) 0);
@@ -38,13 +44,33 @@ final class WordDictionary {
                 slot = slot + 1 & slotCount - 1;
             }
             if (slots[slot] == 0) {
-                if (size == limit) {
+                if (size == limit || size == SAMPLE_COUNT && index - size < MIN_SAMPLE_REPEAT_COUNT) {
                     return false;
                 }
                 entries[size++] = word;
                 slots[slot] = (char) size;
             }
             codes[index] = slots[slot] - 1L;
+        }
+        return true;
+    }
+
+    /**
+     * If the entries are at least half of a range of integers, replaces them by that whole range in ascending order. A
+     * reader then adds the first entry to each code, and need not read the dictionary.
+     */
+    boolean tryMakeConsecutive(long[] words, int count) {
+        LongSummaryStatistics range = Arrays.stream(entries, 0, size).summaryStatistics();
+        long minimum = range.getMin();
+        if (range.getMax() - minimum >= 2L * size) {
+            return false;
+        }
+        size = (int) (range.getMax() - minimum + 1);
+        for (int code = 0; code < size; code++) {
+            entries[code] = minimum + code;
+        }
+        for (int index = 0; index < count; index++) {
+            codes[index] = words[index] - minimum;
         }
         return true;
     }
