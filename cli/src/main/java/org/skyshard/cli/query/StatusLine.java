@@ -1,30 +1,27 @@
 package org.skyshard.cli.query;
 
 import java.io.Console;
+import org.skyshard.cli.Terminal;
 
-/** One line of progress on standard error, which is rewritten in place and shown only on a terminal. */
-public final class StatusLine implements AutoCloseable {
-    private static final String ERASE_LINE = "\r\u001b[K";
-
+/** The terminal's progress line, which is erased on closing if it was used. */
+final class StatusLine implements AutoCloseable {
     private boolean visible;
 
     @SuppressWarnings("SystemConsoleNull")
-    public static boolean isTerminal() {
+    static boolean isTerminal() {
         Console console = System.console();
         return console != null && console.isTerminal();
     }
 
-    public void showText(String text) {
-        if (isTerminal()) {
-            System.err.print(ERASE_LINE + text);
-            visible = true;
-        }
+    void showText(String text) {
+        Terminal.showProgress(text);
+        visible = true;
     }
 
     @Override
     public void close() {
         if (visible) {
-            System.err.print(ERASE_LINE);
+            Terminal.showProgress("");
         }
     }
 }

@@ -9,6 +9,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
@@ -17,16 +19,17 @@ import org.skyshard.coordinator.api.QueryResult;
 
 /**
  * Encodes results. A small one is encoded on the calling thread and written once. A large one is encoded on a bounded
- * pool of platform threads, because virtual threads are not time-sliced and would delay lookups; the caller meanwhile
- * writes the previous step's bytes and reads the next step's rows, so a stalled client occupies no pool thread.
+ * pool of platform threads, because virtual threads are not time-sliced and would delay lookups; virtual threads
+ * meanwhile write earlier bytes and read the next rows, so a stalled client occupies no pool thread.
  */
 public final class ResultStreamer implements AutoCloseable {
     /** About 1 ms of encoding in the slowest format. */
     private static final long MAX_INLINE_VALUE_COUNT = 16 << 10;
 
     private static final long STEP_VALUE_COUNT = 128 << 10;
+    private static final int MIN_WRITE_BYTES = 64 << 10;
 
-    /** Receives the bytes, and must be done with each buffer when it returns. */
+    /** Receives the bytes, one call at a time but on any thread, and must be done with each buffer when it returns. */
     public interface Output {
         void writeBytes(ByteBuffer bytes, boolean last) throws IOException;
     }
@@ -56,34 +59,29 @@ public final class ResultStreamer implements AutoCloseable {
 
     private void streamSteps(StepReader reader, ResultEncoder encoder, OutputBuffer buffer, Output output)
             throws IOException {
-        OutputBuffer encoded = new OutputBuffer();
-        boolean started = false;
-        Step next = reader.readStep();
+        BackgroundWriter writer = new BackgroundWriter(output);
         try {
-            for (boolean last = false; !last; ) {
-                Step step = next;
-                last = step.last();
+            for (Step step = reader.readStep(); ; ) {
+                Step current = step;
                 Future<?> task = encoderPool.submit(() -> {
-                    encodeStep(encoder, step);
+                    encodeStep(encoder, current);
                     return null;
                 });
                 try {
-                    if (encoded.getSize() > 0) {
-                        started = true;
-                        output.writeBytes(encoded.asByteBuffer(), false);
-                    }
-                    next = last ? step : reader.readStep();
+                    step = current.last() ? current : reader.readStep();
                 } finally {
                     waitForTask(task);
                 }
-                if (!last) {
-                    encoded.clear();
-                    encoded.swapContents(buffer);
+                if (current.last()) {
+                    writer.waitForWrite();
+                    return;
+                } else if (buffer.getSize() >= MIN_WRITE_BYTES) {
+                    writer.startWrite(buffer);
                 }
             }
-        } catch (SkyshardException failure) {
-            if (started) {
-                encoder.encodeFailure(failure.getMessage());
+        } catch (RuntimeException failure) {
+            if (writer.waitForWrite()) {
+                encoder.encodeFailure(SkyshardException.classify(failure).getMessage());
                 output.writeBytes(buffer.asByteBuffer(), false);
             }
             throw failure;
@@ -99,10 +97,13 @@ public final class ResultStreamer implements AutoCloseable {
         }
     }
 
-    private static void waitForTask(Future<?> task) {
+    private static void waitForTask(Future<?> task) throws IOException {
         try {
             Uninterruptibles.getUninterruptibly(task);
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
             throw SkyshardException.classify(e);
         }
     }
@@ -113,6 +114,37 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     private record Step(List<Batch> batches, boolean last) {}
+
+    /** Writes one buffer at a time on a virtual thread. A Parquet row group's write thus overlaps many steps. */
+    private static final class BackgroundWriter {
+        private final Output output;
+        private final OutputBuffer pending = new OutputBuffer();
+        private @Nullable FutureTask<?> write;
+
+        BackgroundWriter(Output output) {
+            this.output = output;
+        }
+
+        /** Takes the buffer's contents, once the previous write has ended. */
+        void startWrite(OutputBuffer buffer) throws IOException {
+            waitForWrite();
+            pending.clear();
+            pending.swapContents(buffer);
+            write = new FutureTask<>(() -> {
+                output.writeBytes(pending.asByteBuffer(), false);
+                return null;
+            });
+            Thread.startVirtualThread(write);
+        }
+
+        /** Returns whether anything has been written. */
+        boolean waitForWrite() throws IOException {
+            if (write != null) {
+                waitForTask(write);
+            }
+            return write != null;
+        }
+    }
 
     /** Groups batches into steps, and checks the row count that the headers have announced. */
     private static final class StepReader {
