@@ -19,6 +19,11 @@ import org.skyshard.common.vector.LongColumn;
  * sign-extended bits of a floating-point number, a string's dictionary code, or a decimal's row.
  */
 record ColumnValues(DataType type, ColumnVector vector) {
+    /** NaN has a larger magnitude; testing that by subtraction avoids a branch, which NULLs make unpredictable. */
+    private static final int FLOAT_INFINITY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+
+    private static final long DOUBLE_INFINITY = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+
     /** The words of the least and greatest value. */
     record WordRange(long minimum, long maximum) {}
 
@@ -45,14 +50,16 @@ record ColumnValues(DataType type, ColumnVector vector) {
         switch (vector) {
             case FloatColumn(float[] values) -> {
                 for (int row = first; row < end; row++) {
-                    words[row + shift] = Float.floatToRawIntBits(values[row]);
-                    nullBits |= Float.isNaN(values[row]) ? 1L << row : 0;
+                    int bits = Float.floatToRawIntBits(values[row]);
+                    words[row + shift] = bits;
+                    nullBits |= (long) (FLOAT_INFINITY - (bits & Integer.MAX_VALUE) >>> 31) << row;
                 }
             }
             case DoubleColumn(double[] values) -> {
                 for (int row = first; row < end; row++) {
-                    words[row + shift] = Double.doubleToRawLongBits(values[row]);
-                    nullBits |= Double.isNaN(values[row]) ? 1L << row : 0;
+                    long bits = Double.doubleToRawLongBits(values[row]);
+                    words[row + shift] = bits;
+                    nullBits |= DOUBLE_INFINITY - (bits & Long.MAX_VALUE) >>> 63 << row;
                 }
             }
             case BytesColumn column -> {
