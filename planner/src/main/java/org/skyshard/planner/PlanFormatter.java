@@ -1,13 +1,41 @@
 package org.skyshard.planner;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.ColumnRange;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.Limit;
+import org.skyshard.plan.NeighborJoin;
+import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Region;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Sort;
+import org.skyshard.plan.SortKey;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.Window;
+import org.skyshard.plan.WindowCall;
 
-/** Formats plans for EXPLAIN. */
+/** Formats plans for EXPLAIN. A computed column is named {@code $n} where it is defined. */
 public final class PlanFormatter {
-    private PlanFormatter() {}
+    private static final String INDENT = "  ";
+
+    private final Function<String, TableSchema> tables;
+    private final List<List<String>> stageColumns = new ArrayList<>();
+    private final List<String> lines = new ArrayList<>();
+    private int computedColumnCount;
+
+    private PlanFormatter(Function<String, TableSchema> tables) {
+        this.tables = tables;
+    }
 
     /**
      * Returns a heading line, then the stage's constraints and operator tree as indented lines.
@@ -15,6 +43,220 @@ public final class PlanFormatter {
      * @param tables returns the schema of a scanned table, attached tables included
      */
     public static List<String> describeStage(QueryPlan plan, int stageId, Function<String, TableSchema> tables) {
-        return List.of("Stage " + stageId + ": " + plan.getStages(stageId).getKind());
+        PlanFormatter formatter = new PlanFormatter(tables);
+        for (int id = 0; id <= stageId; id++) {
+            formatter.formatStage(plan.getStages(id), id, id == plan.getStagesCount() - 1);
+        }
+        return List.copyOf(formatter.lines);
+    }
+
+    private void formatStage(Stage stage, int stageId, boolean isLast) {
+        lines.clear();
+        stage.getConstraintsList().forEach(constraint -> lines.add(INDENT + "Prune " + formatConstraint(constraint)));
+        List<String> names = formatNode(stage.getRoot(), INDENT);
+        stageColumns.add(names);
+        String units = switch (stage.getKind()) {
+            case CHUNKS -> "each chunk of " + stage.getSliceTable();
+            case PARTITIONS -> stage.getUnitCount() + " partitions";
+            default -> "one node";
+        };
+        StageOutput output = stage.getOutput();
+        String destination = switch (output.getKind()) {
+            case HASH ->
+                output.getPartitionCount() + " hash partitions by " + joinNames(output.getKeyColumnsList(), names);
+            case RANGE ->
+                output.getPartitionCount() + " range partitions by " + formatOrder(output.getSortKeysList(), names)
+                        + ", sampled by stage " + output.getSampleStage();
+            default -> isLast ? "result" : "gather";
+        };
+        lines.addFirst("Stage " + stageId + ": " + units + " -> " + destination);
+    }
+
+    private String formatConstraint(ScanConstraint constraint) {
+        return constraint.getTable() + " by "
+                + switch (constraint.getKindCase()) {
+                    case IDS -> constraint.getIds().getValuesCount() + " ID(s)";
+                    case RANGE -> {
+                        ColumnRange range = constraint.getRange();
+                        String name = tables.apply(constraint.getTable())
+                                .columns()
+                                .get(range.getColumn())
+                                .name();
+                        yield name + " in [" + range.getMinimum() + ", " + range.getMaximum() + "]";
+                    }
+                    case REGIONS, KIND_NOT_SET ->
+                        ExpressionFormatter.abbreviate(
+                                constraint.getRegions().getRegionsList().stream()
+                                        .map(PlanFormatter::formatRegion)
+                                        .toList(),
+                                " or ");
+                };
+    }
+
+    private static String formatRegion(Region region) {
+        Region.Cone cone = region.getCone();
+        Region.CoordinateRange range = region.getRange();
+        return switch (region.getKindCase()) {
+            case CONE -> "cone(" + cone.getRa() + ", " + cone.getDec() + ", " + cone.getRadius() + ")";
+            case POLYGON -> "polygon of " + region.getPolygon().getCoordinatesCount() / 2 + " vertices";
+            case RANGE, KIND_NOT_SET ->
+                "ra in [" + range.getMinimumRa() + ", " + range.getMaximumRa() + "], dec in [" + range.getMinimumDec()
+                        + ", " + range.getMaximumDec() + "]";
+        };
+    }
+
+    /** Appends the lines of the subtree, and returns the names of its output columns. */
+    private List<String> formatNode(PlanNode node, String indent) {
+        int lineIndex = lines.size();
+        lines.add("");
+        List<List<String>> inputs = node.getInputsList().stream()
+                .map(input -> formatNode(input, indent + INDENT))
+                .toList();
+        List<String> input = inputs.stream().flatMap(List::stream).toList();
+        List<String> names = new ArrayList<>();
+        String text = switch (node.getKindCase()) {
+            case SCAN -> {
+                Scan scan = node.getScan();
+                scan.getColumnsList()
+                        .forEach(index -> names.add(tables.apply(scan.getTable())
+                                .columns()
+                                .get(index)
+                                .name()));
+                String source = scan.getSource() == Scan.Source.CHUNK_WITH_OVERLAP ? " with overlap" : "";
+                yield "Scan " + scan.getTable() + source + " (" + String.join(", ", names) + ")";
+            }
+            case STAGE_INPUT -> {
+                names.addAll(stageColumns.get(node.getStageInput().getStage()));
+                yield "Read stage " + node.getStageInput().getStage();
+            }
+            case PROJECT -> {
+                List<String> items = new ArrayList<>();
+                for (Expression expression : node.getProject().getExpressionsList()) {
+                    String value = ExpressionFormatter.format(expression, input);
+                    items.add(expression.hasColumn() ? value : defineColumn(value, names));
+                    if (expression.hasColumn()) {
+                        names.add(value);
+                    }
+                }
+                yield "Project " + String.join(", ", items);
+            }
+            case AGGREGATE -> formatAggregate(node.getAggregate(), input, names);
+            case WINDOW -> formatWindow(node.getWindow(), input, names);
+            case VALUES -> "Values, " + node.getValues().getRowsCount() + " row(s)";
+            case EXPAND -> "Expand into " + node.getExpand().getProjectionsCount() + " grouping sets";
+            default -> {
+                names.addAll(input.subList(0, Math.min(input.size(), node.getOutputTypesCount())));
+                yield formatPassThrough(node, input, inputs.getLast());
+            }
+        };
+        while (names.size() < node.getOutputTypesCount()) {
+            names.add("$" + ++computedColumnCount);
+        }
+        lines.set(lineIndex, indent + text);
+        return names;
+    }
+
+    /** Formats the operators that output their input's columns. {@code input} has the columns of all inputs. */
+    private static String formatPassThrough(PlanNode node, List<String> input, List<String> right) {
+        return switch (node.getKindCase()) {
+            case FILTER ->
+                "Filter " + ExpressionFormatter.format(node.getFilter().getCondition(), input);
+            case JOIN -> {
+                Join join = node.getJoin();
+                String method =
+                        join.getParentKey() ? "ParentKey" : join.getLeftKeysCount() == 0 ? "NestedLoop" : "Hash";
+                String keys = " (" + joinNames(join.getLeftKeysList(), input) + ") = ("
+                        + joinNames(join.getRightKeysList(), right) + ")";
+                yield method + "Join " + join.getType() + (join.getLeftKeysCount() == 0 ? "" : keys)
+                        + (join.hasCondition()
+                                ? " where " + ExpressionFormatter.format(join.getCondition(), input)
+                                : "");
+            }
+            case NEIGHBOR_JOIN -> {
+                NeighborJoin join = node.getNeighborJoin();
+                yield "NeighborJoin " + join.getType() + " within "
+                        + ExpressionFormatter.format(join.getRadius(), input) + " degrees"
+                        + (join.hasCondition()
+                                ? " where " + ExpressionFormatter.format(join.getCondition(), input)
+                                : "");
+            }
+            case SORT -> {
+                Sort sort = node.getSort();
+                yield (sort.getPartial() ? "PartialSort " : "Sort ")
+                        + formatOrder(sort.getKeysList(), input)
+                        + (sort.hasLimit() ? " limit " + sort.getLimit() : "")
+                        + formatOffset(sort.getOffset());
+            }
+            case LIMIT -> {
+                Limit limit = node.getLimit();
+                yield (limit.getPartial() ? "PartialLimit " : "Limit ")
+                        + (limit.hasLimit() ? limit.getLimit() : "none")
+                        + formatOffset(limit.getOffset());
+            }
+            case CELL_EXPAND ->
+                "CellExpand to order " + node.getCellExpand().getOrder() + " within "
+                        + ExpressionFormatter.format(node.getCellExpand().getRadius(), input) + " degrees";
+            default -> "UnionAll";
+        };
+    }
+
+    private String formatAggregate(Aggregate aggregate, List<String> input, List<String> names) {
+        aggregate.getKeyColumnsList().forEach(index -> names.add(input.get(index)));
+        List<String> calls = new ArrayList<>();
+        for (AggregateCall call : aggregate.getCallsList()) {
+            boolean merges = aggregate.getMode() == Aggregate.Mode.FINAL;
+            calls.add(defineColumn(
+                    merges ? call.getFunction() + "(" + input.get(names.size()) + ")" : formatCall(call, input),
+                    names));
+        }
+        return "Aggregate " + aggregate.getMode()
+                + formatKeys(aggregate.getKeyColumnsList(), aggregate.hasClusteredColumn(), input)
+                + (calls.isEmpty() ? "" : ": " + String.join(", ", calls));
+    }
+
+    private String formatWindow(Window window, List<String> input, List<String> names) {
+        names.addAll(input);
+        List<String> calls = new ArrayList<>();
+        for (WindowCall call : window.getCallsList()) {
+            String text = call.hasAggregate()
+                    ? formatCall(call.getAggregate(), input)
+                    : call.getKind() + "(" + joinNames(call.getArgumentColumnsList(), input) + ")";
+            calls.add(defineColumn(text, names));
+        }
+        return "Window" + formatKeys(window.getPartitionColumnsList(), window.hasClusteredColumn(), input)
+                + (window.getOrderKeysCount() == 0 ? "" : " order " + formatOrder(window.getOrderKeysList(), input))
+                + ": "
+                + String.join(", ", calls);
+    }
+
+    private String defineColumn(String value, List<String> names) {
+        names.add("$" + ++computedColumnCount);
+        return names.getLast() + " = " + value;
+    }
+
+    private static String formatCall(AggregateCall call, List<String> input) {
+        String arguments = call.getArgumentColumnsCount() == 0 ? "*" : joinNames(call.getArgumentColumnsList(), input);
+        return call.getFunction() + "(" + (call.getDistinct() ? "DISTINCT " : "") + arguments + ")"
+                + (call.hasFilterColumn() ? " FILTER " + input.get(call.getFilterColumn()) : "");
+    }
+
+    private static String formatKeys(List<Integer> keys, boolean clustered, List<String> input) {
+        return keys.isEmpty() ? "" : " by " + joinNames(keys, input) + (clustered ? " (streaming)" : "");
+    }
+
+    private static String formatOrder(List<SortKey> keys, List<String> input) {
+        return keys.stream()
+                .map(key -> input.get(key.getColumn())
+                        + (key.getDescending() ? " DESC" : "")
+                        + (key.getNullsFirst() ? " NULLS FIRST" : ""))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String formatOffset(long offset) {
+        return offset == 0 ? "" : " offset " + offset;
+    }
+
+    private static String joinNames(List<Integer> indexes, List<String> names) {
+        return indexes.stream().map(names::get).collect(Collectors.joining(", "));
     }
 }

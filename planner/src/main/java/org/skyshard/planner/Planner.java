@@ -1,21 +1,85 @@
 package org.skyshard.planner;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.binding.BoundQuery;
+import org.skyshard.planner.binding.Field;
+import org.skyshard.planner.binding.QueryBinder;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.physical.StagePlanner;
+import org.skyshard.planner.rewrite.Optimizer;
+import org.skyshard.planner.syntax.AdqlParser;
+import org.skyshard.planner.syntax.ParsedStatement;
 
 /** Turns ADQL text into a distributed plan. Thread-safe. */
 public final class Planner {
-    /** Plans one statement. Throws {@link SkyshardException} for invalid SQL. */
-    @SuppressWarnings("DoNotCallSuggester")
-    public PlannedQuery plan(String sql, PlanningContext context) {
-        throw new SkyshardException(ErrorCode.INTERNAL, "the planner is not implemented");
+    private final PlannerOptions options;
+
+    public Planner() {
+        this(PlannerOptions.DEFAULT);
+    }
+
+    public Planner(PlannerOptions options) {
+        this.options = options;
     }
 
     /** Returns true if the word must be quoted to be a table or column name. */
     public static boolean isReservedWord(String upperCaseWord) {
-        return upperCaseWord.equals("SELECT");
+        return AdqlParser.isReservedWord(upperCaseWord);
+    }
+
+    /** Plans one statement. Throws {@link SkyshardException} for invalid SQL. */
+    public PlannedQuery plan(String sql, PlanningContext context) {
+        try {
+            ParsedStatement statement = AdqlParser.parse(sql);
+            QueryBinder binder = new QueryBinder(statement, context);
+            BoundQuery query = binder.bindStatement();
+            Estimator estimator = new Estimator();
+            Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees())
+                    .optimize(query.relation(), query.getFieldColumns());
+            QueryPlan plan = new StagePlanner(estimator, options, context.getWorkerCount(), binder.getOverlapDegrees())
+                    .createPlan(relation);
+            return new PlannedQuery(plan, createResultColumns(query.fields()), statement.mode());
+        } catch (StackOverflowError e) {
+            // Calcite's parser recurses on some constructs, such as chained LIKE conditions, that no other limit
+            // counts.
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, "the query exceeds the limit on nesting: the planner's stack size", e);
+        }
     }
 
     /** Loads and compiles the planning code, so that the first user query is not slow. */
-    public void warmUp() {}
+    public void warmUp() {
+        WarmUpWorkload.run(this);
+    }
+
+    /** Appends a number to each name that an earlier column has, in any letter case. */
+    private static List<ColumnSchema> createResultColumns(List<Field> fields) {
+        Set<String> originalNames = new HashSet<>();
+        fields.forEach(field -> originalNames.add(field.getName().toLowerCase(Locale.ROOT)));
+        if (originalNames.size() == fields.size()) {
+            return fields.stream().map(Field::schema).toList();
+        }
+        Map<String, Integer> lastSuffixes = new HashMap<>();
+        List<ColumnSchema> columns = new ArrayList<>();
+        for (Field field : fields) {
+            String key = field.getName().toLowerCase(Locale.ROOT);
+            int suffix = lastSuffixes.merge(key, 1, Integer::sum);
+            while (suffix > 1 && !originalNames.add(key + "_" + suffix)) {
+                suffix = lastSuffixes.merge(key, 1, Integer::sum);
+            }
+            columns.add((suffix == 1 ? field : field.withName(field.getName() + "_" + suffix)).schema());
+        }
+        return columns;
+    }
 }

@@ -1,0 +1,19 @@
+package org.skyshard.planner;
+/**
+ * The estimated sizes at which the planner changes strategy. They never change a result; tests lower them to get
+ * distributed plans for small tables.
+ *
+ * @param broadcastBytes the largest join input that is sent whole to every worker
+ * @param gatherBytes the largest input that one node merges, sorts or joins alone
+ * @param partitionBytes the target size of one partition of an exchange
+ * @param percentileRows the largest group whose percentiles are computed in one pass
+ */
+public record PlannerOptions(long broadcastBytes, long gatherBytes, long partitionBytes, long percentileRows) {
+    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 20_000_000);
+
+    /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
+    public static PlannerOptions scaleTo(long bytes) {
+        double scale = (double) bytes / DEFAULT.gatherBytes;
+        return new PlannerOptions(bytes, bytes, bytes, Math.max(1, Math.round(DEFAULT.percentileRows * scale)));
+    }
+}

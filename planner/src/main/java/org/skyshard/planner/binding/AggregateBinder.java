@@ -1,0 +1,166 @@
+package org.skyshard.planner.binding;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+import org.skyshard.planner.scalar.Types;
+
+/** Binds calls of aggregate functions, with DISTINCT, WITHIN GROUP and FILTER. */
+final class AggregateBinder {
+    private static final Map<String, AggregateFunction> FUNCTIONS = createFunctionTable();
+
+    private final ExpressionBinder expressions;
+
+    AggregateBinder(ExpressionBinder expressions) {
+        this.expressions = expressions;
+    }
+
+    static boolean isAggregate(SqlCall call) {
+        return call.getKind() == SqlKind.FILTER
+                || call.getKind() == SqlKind.WITHIN_GROUP
+                || FUNCTIONS.containsKey(ExpressionBinder.getFunctionName(call));
+    }
+
+    /** Registers the call with the innermost query that owns one of its columns. */
+    Column bindPlaceholder(SqlCall call) {
+        Scope scope = expressions.getScope();
+        Aggregation aggregation = scope.bindInClause(Clause.AGGREGATE_ARGUMENT, () -> bindAggregation(call));
+        Set<Column> columns = new HashSet<>();
+        aggregation.getScalars().forEach(scalar -> Scalars.collectColumns(scalar, columns));
+        Scope owner = Collections.disjoint(columns, scope.deferredValues.keySet()) ? scope : null;
+        while (owner != null && owner.fields.stream().noneMatch(field -> columns.contains(field.column()))) {
+            owner = owner.parent;
+        }
+        owner = owner == null ? scope : owner;
+        if (!owner.clause.allowsAggregates) {
+            throw new InvalidCallException("an aggregate function is not allowed in " + owner.clause.description);
+        }
+        return owner.aggregates.computeIfAbsent(aggregation, _ -> new Column(aggregation.type()));
+    }
+
+    Aggregation bindAggregation(SqlCall call) {
+        SqlCall function = call;
+        Scalar filter = Constant.TRUE;
+        if (function.getKind() == SqlKind.FILTER) {
+            filter = expressions.bindCondition("FILTER", function.operand(1));
+            function = function.operand(0);
+        }
+        SqlNodeList order = null;
+        if (function.getKind() == SqlKind.WITHIN_GROUP) {
+            order = function.operand(1);
+            function = function.operand(0);
+        }
+        String name = ExpressionBinder.getFunctionName(function);
+        AggregateFunction kind = FUNCTIONS.get(name);
+        if (kind == null) {
+            throw new InvalidCallException(function.getOperator().getName() + " is not an aggregate function");
+        }
+        SqlLiteral quantifier = function.getFunctionQuantifier();
+        boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+        List<SqlNode> operands = function.getOperandList();
+        if (kind == AggregateFunction.PERCENTILE_CONT || kind == AggregateFunction.PERCENTILE_DISC) {
+            return bindPercentile(name, kind, operands, order, distinct).withFilter(filter);
+        }
+        if (order != null) {
+            throw new InvalidCallException(name + " does not take WITHIN GROUP");
+        }
+        if (kind == AggregateFunction.COUNT && operands.size() == 1 && isBareStar(operands.getFirst())) {
+            return Aggregation.COUNT_ROWS.withFilter(filter);
+        }
+        int argumentCount = name.startsWith("REGR_") || name.startsWith("COVAR_") || name.equals("CORR") ? 2 : 1;
+        Coercions.checkArgumentCount(name, operands.size(), argumentCount, argumentCount);
+        List<Scalar> arguments = expressions.bindAll(operands);
+        arguments.replaceAll(argument -> convertArgument(name, kind, argument));
+        boolean ignoresDuplicates = switch (kind) {
+            case MIN, MAX, BOOL_AND, BOOL_OR -> true;
+            default -> false;
+        };
+        ValueType type = getResultType(kind, arguments.getFirst().type());
+        return new Aggregation(kind, type, arguments, distinct && !ignoresDuplicates, filter, 0, false);
+    }
+
+    private Aggregation bindPercentile(
+            String name,
+            AggregateFunction kind,
+            List<SqlNode> operands,
+            @Nullable SqlNodeList order,
+            boolean distinct) {
+        boolean isMedian = name.equals("MEDIAN");
+        if (isMedian
+                ? order != null || operands.size() != 1
+                : order == null ? operands.size() != 2 : order.size() != 1 || operands.size() != 1) {
+            throw new InvalidCallException(
+                    "expected " + name + (isMedian ? "(value)" : "(fraction) WITHIN GROUP (ORDER BY value)"));
+        }
+        OrderItem item = OrderItem.parse(order == null ? operands.getFirst() : order.get(0));
+        double fraction = isMedian
+                ? 0.5
+                : Constant.getNumber(
+                        Simplifier.simplify(Coercions.toDouble(name, expressions.bind(operands.getLast()))));
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new InvalidCallException("the fraction of " + name + " must be a constant in [0, 1]");
+        }
+        Scalar value = convertArgument(name, kind, expressions.bind(item.expression()));
+        return new Aggregation(
+                kind,
+                getResultType(kind, value.type()),
+                List.of(value),
+                distinct,
+                Constant.TRUE,
+                fraction,
+                item.descending());
+    }
+
+    private static boolean isBareStar(SqlNode node) {
+        return node instanceof SqlIdentifier identifier && identifier.isStar() && identifier.names.size() == 1;
+    }
+
+    private static Scalar convertArgument(String name, AggregateFunction kind, Scalar argument) {
+        return switch (kind) {
+            case COUNT, MIN, MAX, PERCENTILE_DISC -> Scalars.cast(argument, Types.toPlanType(argument.type()));
+            case BOOL_AND, BOOL_OR -> Coercions.toCondition(name, argument);
+            default -> Coercions.requireNumber(name, argument);
+        };
+    }
+
+    private static ValueType getResultType(AggregateFunction kind, ValueType argumentType) {
+        return switch (kind) {
+            case COUNT, REGR_COUNT -> ValueType.BIGINT;
+            case MIN, MAX, PERCENTILE_DISC, BOOL_AND, BOOL_OR -> argumentType;
+            case SUM -> argumentType == ValueType.BIGINT ? ValueType.DECIMAL : Types.getArithmeticType(argumentType);
+            default -> ValueType.DOUBLE;
+        };
+    }
+
+    private static Map<String, AggregateFunction> createFunctionTable() {
+        Map<String, AggregateFunction> functions = new HashMap<>();
+        for (AggregateFunction function : EnumSet.range(AggregateFunction.COUNT, AggregateFunction.BOOL_OR)) {
+            functions.put(function.name(), function);
+        }
+        functions.put("MEDIAN", AggregateFunction.PERCENTILE_CONT);
+        functions.put("STDDEV", AggregateFunction.STDDEV_SAMP);
+        functions.put("VARIANCE", AggregateFunction.VAR_SAMP);
+        functions.put("EVERY", AggregateFunction.BOOL_AND);
+        return functions;
+    }
+}

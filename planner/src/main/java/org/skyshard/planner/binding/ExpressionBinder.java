@@ -1,0 +1,192 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.syntax.QueryLimits;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds the expressions of one scope. The result is not simplified, so that it can be matched with grouping keys. */
+final class ExpressionBinder {
+    private final QueryBinder queries;
+    private final Scope scope;
+    private final GeometryBinder geometries = new GeometryBinder(this);
+    private final Set<SqlNode> activeAliases = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    private int depth;
+
+    ExpressionBinder(QueryBinder queries, Scope scope) {
+        this.queries = queries;
+        this.scope = scope;
+    }
+
+    /** Returns the upper-case name of a call in function syntax; empty for any other node. */
+    static String getFunctionName(SqlNode node) {
+        return node instanceof SqlCall call && call.getOperator() instanceof SqlUnresolvedFunction function
+                ? String.join(".", function.getNameAsId().names).toUpperCase(Locale.ROOT)
+                : "";
+    }
+
+    /** Runs a binding step, and gives its {@link InvalidCallException} the node's position. */
+    static <T> T reportAt(SqlNode node, Supplier<T> binding) {
+        try {
+            return binding.get();
+        } catch (InvalidCallException e) {
+            throw SqlErrors.create(node, String.valueOf(e.getMessage()));
+        }
+    }
+
+    QueryBinder getQueries() {
+        return queries;
+    }
+
+    Scope getScope() {
+        return scope;
+    }
+
+    Scalar bind(SqlNode node) {
+        QueryLimits.EXPRESSION_DEPTH.check(++depth);
+        Scalar value = reportAt(node, () -> switch (node) {
+            case SqlIdentifier identifier -> bindIdentifier(identifier);
+            case SqlLiteral literal -> Literals.bindLiteral(literal);
+            case SqlCall call -> bindCall(call);
+            default -> throw new InvalidCallException("a list or parameter is not valid here");
+        });
+        depth--;
+        return value;
+    }
+
+    Scalar bind(Clause clause, SqlNode node) {
+        return scope.bindInClause(clause, () -> bind(node));
+    }
+
+    List<Scalar> bindAll(List<SqlNode> nodes) {
+        List<Scalar> values = new ArrayList<>(nodes.size());
+        for (SqlNode node : nodes) {
+            values.add(bind(node));
+        }
+        return values;
+    }
+
+    Scalar bindCondition(String name, SqlNode node) {
+        return reportAt(node, () -> Coercions.toCondition(name, bind(node)));
+    }
+
+    Scalar bindCondition(Clause clause, @Nullable SqlNode node) {
+        return node == null ? Constant.TRUE : scope.bindInClause(clause, () -> bindCondition(clause.description, node));
+    }
+
+    @Nullable
+    Geometry findGeometry(SqlNode node) {
+        return geometries.findGeometry(node);
+    }
+
+    /** Returns the field of the innermost scope that has one for the identifier. */
+    @Nullable
+    Field findField(SqlIdentifier identifier) {
+        for (Scope owner = scope; owner != null; owner = owner.parent) {
+            Field field = owner.findField(identifier);
+            if (field != null) {
+                if (owner.clause.allowsAggregates) {
+                    owner.references.putIfAbsent(field.column(), identifier);
+                }
+                return field;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the placeholder of a node's deferred value. */
+    Column defer(SqlNode node, ValueType type, DeferredValue value) {
+        Column placeholder = scope.deferredNodes.computeIfAbsent(node, _ -> new Column(type));
+        scope.deferredValues.put(placeholder, value);
+        return placeholder;
+    }
+
+    private Scalar bindIdentifier(SqlIdentifier identifier) {
+        if (identifier.isStar()) {
+            throw new InvalidCallException("* is valid only in a select list and in COUNT(*)");
+        }
+        SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
+        Field field = findField(identifier);
+        if (aliased != null && (field == null || isUnusableAfterGrouping(field)) && activeAliases.add(aliased)) {
+            Scalar value = bind(aliased);
+            activeAliases.remove(aliased);
+            return value;
+        }
+        if (field != null) {
+            return field.column();
+        }
+        List<String> qualifier = identifier.names.subList(0, identifier.names.size() - 1);
+        for (Scope owner = scope; owner != null; owner = owner.parent) {
+            if (owner.fields.stream().anyMatch(candidate -> candidate.matchesQualifier(qualifier))) {
+                throw new InvalidCallException("unknown column " + identifier);
+            }
+        }
+        throw new InvalidCallException("unknown column " + identifier
+                + (qualifier.isEmpty() ? "" : ": no table is named " + String.join(".", qualifier) + " here"));
+    }
+
+    /** In {@code SELECT AVG(x) AS x ... HAVING x > 0}, only the alias can be meant. */
+    private boolean isUnusableAfterGrouping(Field field) {
+        return (scope.clause == Clause.HAVING || scope.clause == Clause.ORDER_BY)
+                && activeAliases.isEmpty()
+                && scope.isAggregated()
+                && !scope.groupedColumns.contains(field.column());
+    }
+
+    private Scalar bindCall(SqlCall call) {
+        String name = getFunctionName(call);
+        if (AggregateBinder.isAggregate(call)) {
+            return new AggregateBinder(this).bindPlaceholder(call);
+        }
+        if (call.getKind() == SqlKind.OVER) {
+            return new WindowBinder(this).bindPlaceholder(call);
+        }
+        if (name.isEmpty()) {
+            return new OperatorBinder(this).bindOperator(call);
+        }
+        if (call.getFunctionQuantifier() != null) {
+            throw new InvalidCallException(name + " is not an aggregate function and does not take DISTINCT or ALL");
+        }
+        if (ScalarFunctions.isDefined(name)) {
+            return ScalarFunctions.bindCall(name, bindAll(call.getOperandList()));
+        }
+        if (GeometryBinder.isDefined(name)) {
+            return geometries.bindCall(name, call);
+        }
+        return switch (name) {
+            case "GROUPING", "GROUPING_ID" -> GroupingBinder.bindGroupingCall(this, call);
+            case "RAND", "RANDOM" -> {
+                Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);
+                SqlParserPos position = call.getParserPosition();
+                long seed = call.operandCount() == 1
+                        ? Literals.requireInteger("the seed of RAND", bind(call.operand(0)))
+                        : queries.getRandomSeed()
+                                + ((long) position.getLineNum() << Integer.SIZE)
+                                + position.getColumnNum();
+                yield defer(call, ValueType.DOUBLE, new DeferredValue.RandomNumber(seed));
+            }
+            default ->
+                throw new InvalidCallException(
+                        WindowBinder.isWindowFunction(name)
+                                ? name + " needs an OVER clause"
+                                : "unknown function " + name);
+        };
+    }
+}

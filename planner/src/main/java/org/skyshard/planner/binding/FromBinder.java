@@ -1,0 +1,238 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.rewrite.Decorrelator;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.syntax.QueryLimits;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+    private final QueryBinder queries;
+    private final Scope parent;
+
+    FromBinder(QueryBinder queries, Scope parent) {
+        this.queries = queries;
+        this.parent = parent;
+    }
+
+    BoundQuery bindFrom(SqlNode node) {
+        return bindTableList(node, List.of());
+    }
+
+    /** {@code lateralFields} are the fields of the preceding tables, which only a LATERAL subquery sees. */
+    private BoundQuery bindTableList(SqlNode node, List<Field> lateralFields) {
+        // Calcite gives commas and joins the same precedence, but a join binds more tightly.
+        Deque<SqlJoin> joins = new ArrayDeque<>();
+        SqlNode first = node;
+        while (first instanceof SqlJoin join) {
+            joins.push(join);
+            first = join.getLeft();
+        }
+        QueryLimits.PLAN_DEPTH.check(joins.size());
+        BoundQuery preceding = null;
+        BoundQuery current = bindTable(first, lateralFields);
+        for (SqlJoin join : joins) {
+            List<Field> visible =
+                    Relations.concatenate(lateralFields, preceding == null ? List.of() : preceding.fields());
+            JoinType type = getJoinType(join);
+            if (type != JoinType.RIGHT && type != JoinType.FULL) {
+                visible.addAll(current.fields());
+            }
+            BoundQuery right = bindTableList(join.getRight(), visible);
+            checkDistinctNames(join.getRight(), Relations.concatenate(visible, current.fields()), right.fields());
+            if (join.getJoinType() == org.apache.calcite.sql.JoinType.COMMA) {
+                preceding = multiply(preceding, current);
+                current = right;
+            } else {
+                current = bindJoin(join, type, current, right);
+            }
+        }
+        return multiply(preceding, current);
+    }
+
+    private static BoundQuery multiply(@Nullable BoundQuery left, BoundQuery right) {
+        return left == null
+                ? right
+                : new BoundQuery(
+                        Decorrelator.joinLateral(JoinType.INNER, left.relation(), right.relation(), Constant.TRUE),
+                        Relations.concatenate(left.fields(), right.fields()));
+    }
+
+    private BoundQuery bindTable(SqlNode node, List<Field> lateralFields) {
+        if (node instanceof SqlIdentifier name) {
+            BoundQuery commonTable = name.isSimple() ? parent.findCommonTable(name.getSimple()) : null;
+            return commonTable == null ? queries.getTables().bindTable(name) : qualify(commonTable.copyColumns(), name);
+        }
+        if (node.getKind() == SqlKind.AS) {
+            List<SqlNode> operands = ((SqlCall) node).getOperandList();
+            BoundQuery table = bindTableList(operands.getFirst(), lateralFields);
+            return qualify(table.renameFields(operands.subList(2, operands.size())), (SqlIdentifier) operands.get(1));
+        }
+        if (node.getKind() == SqlKind.LATERAL) {
+            return queries.bindQuery(((SqlCall) node).operand(0), new Scope(parent, lateralFields));
+        }
+        if (!node.isA(SqlKind.QUERY)) {
+            throw SqlErrors.create(node, "expected a table name, a subquery or a join");
+        }
+        return queries.bindQuery(node, parent);
+    }
+
+    private static BoundQuery qualify(BoundQuery table, SqlIdentifier alias) {
+        return new BoundQuery(
+                table.relation(),
+                table.fields().stream()
+                        .map(field -> field.withQualifier(alias.names))
+                        .toList());
+    }
+
+    private static void checkDistinctNames(SqlNode node, List<Field> left, List<Field> right) {
+        List<String> qualifier = right.isEmpty() ? List.of() : right.getLast().qualifier();
+        if (!qualifier.isEmpty()
+                && left.stream()
+                        .anyMatch(field ->
+                                field.qualifier().size() == qualifier.size() && field.matchesQualifier(qualifier))) {
+            throw SqlErrors.create(
+                    node, "the table name " + qualifier.getLast() + " is used twice; give each table an alias");
+        }
+    }
+
+    private static JoinType getJoinType(SqlJoin join) {
+        return switch (join.getJoinType()) {
+            case INNER, CROSS, COMMA -> JoinType.INNER;
+            case LEFT -> JoinType.LEFT;
+            case RIGHT -> JoinType.RIGHT;
+            case FULL -> JoinType.FULL;
+            default -> throw SqlErrors.create(join, join.getJoinType() + " joins are not supported");
+        };
+    }
+
+    private BoundQuery bindJoin(SqlJoin join, JoinType type, BoundQuery left, BoundQuery right) {
+        boolean isCross = join.getJoinType() == org.apache.calcite.sql.JoinType.CROSS;
+        if ((join.isNatural() || isCross) != (join.getConditionType() == JoinConditionType.NONE)) {
+            throw SqlErrors.create(join, "a join needs ON or USING unless it is CROSS or NATURAL, which take neither");
+        }
+        Scope scope = new Scope(parent, Relations.concatenate(left.fields(), right.fields()));
+        if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+            return bindUsing(join, type, left, right, scope);
+        }
+        Scalar condition = new ExpressionBinder(queries, scope).bindCondition(Clause.JOIN, join.getCondition());
+        return new BoundQuery(createJoin(type, left.relation(), right.relation(), condition, scope), scope.fields);
+    }
+
+    private static BoundQuery bindUsing(SqlJoin join, JoinType type, BoundQuery left, BoundQuery right, Scope scope) {
+        List<Field> fields = new ArrayList<>();
+        Set<Column> merged = new HashSet<>();
+        List<Scalar> conditions = new ArrayList<>();
+        Map<Column, Scalar> assignments = new LinkedHashMap<>();
+        for (SqlIdentifier name : getCommonNames(join, left, right)) {
+            Field leftField = new Scope(null, left.fields()).findField(name);
+            Field rightField = new Scope(null, right.fields()).findField(name);
+            if (leftField == null || rightField == null) {
+                throw SqlErrors.create(
+                        name,
+                        "USING column " + name + " is not in the " + (leftField == null ? "left" : "right") + " table");
+            }
+            List<Scalar> pair = ExpressionBinder.reportAt(
+                    name,
+                    () -> Coercions.unifyForComparison("USING", List.of(leftField.column(), rightField.column())));
+            conditions.add(new Call(Function.EQUAL, ValueType.BOOLEAN, pair));
+            merged.addAll(List.of(leftField.column(), rightField.column()));
+            Field field = type == JoinType.RIGHT ? rightField : leftField;
+            if (type == JoinType.FULL) {
+                field = field.withColumn(new Column(pair.getFirst().type()), null);
+                assignments.put(
+                        field.column(),
+                        new Call(Function.COALESCE, pair.getFirst().type(), pair));
+            }
+            fields.add(field.withQualifier(List.of()));
+        }
+        for (Field field : scope.fields) {
+            fields.add(
+                    merged.contains(field.column())
+                            ? new Field(field.qualifier(), field.schema(), field.column(), field.geometry(), true)
+                            : field);
+        }
+        Relation joined = createJoin(type, left.relation(), right.relation(), Scalars.conjoin(conditions), scope);
+        return new BoundQuery(Relations.extend(joined, assignments), fields);
+    }
+
+    private static List<SqlIdentifier> getCommonNames(SqlJoin join, BoundQuery left, BoundQuery right) {
+        if (join.getCondition() instanceof SqlNodeList names) {
+            return names.stream().map(SqlIdentifier.class::cast).toList();
+        }
+        Scope rightScope = new Scope(null, right.fields());
+        return left.fields().stream()
+                .filter(field -> !field.qualifiedOnly())
+                .map(field -> new SqlIdentifier(field.getName(), join.getParserPosition()))
+                .filter(name -> rightScope.findField(name) != null)
+                .toList();
+    }
+
+    private static Relation createJoin(JoinType type, Relation left, Relation right, Scalar condition, Scope scope) {
+        if (type == JoinType.RIGHT) {
+            return createJoin(JoinType.LEFT, right, left, condition, scope);
+        }
+        if (scope.deferredValues.isEmpty()) {
+            return Decorrelator.joinLateral(type, left, right, condition);
+        }
+        if (type == JoinType.INNER) {
+            RelationBuilder builder =
+                    new RelationBuilder(scope, Decorrelator.joinLateral(type, left, right, Constant.TRUE));
+            builder.addFilter(condition);
+            return builder.getRelation();
+        }
+        if (type == JoinType.FULL) {
+            return createFullJoinAsUnion(
+                    Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
+        }
+        // A subquery that depends on the right input is joined to it, which may make it lateral.
+        RelationBuilder leftBuilder = new RelationBuilder(scope, left);
+        RelationBuilder rightBuilder = new RelationBuilder(scope, right);
+        Map<Column, Scalar> values = new HashMap<>();
+        for (Column column : Scalars.getColumns(condition)) {
+            boolean usesRight =
+                    !Collections.disjoint(RelationBuilder.getDependencies(scope, column), right.getColumns());
+            values.put(column, (usesRight ? rightBuilder : leftBuilder).resolve(column));
+        }
+        return Decorrelator.joinLateral(
+                type, leftBuilder.getRelation(), rightBuilder.getRelation(), Scalars.substitute(condition, values));
+    }
+
+    /** A FULL join cannot be lateral, but the LEFT and ANTI joins that it consists of can. */
+    private static Relation createFullJoinAsUnion(Relation left, Relation right, Scalar condition, Scope scope) {
+        Map<Column, Scalar> nulls = new LinkedHashMap<>();
+        left.getColumns().forEach(column -> nulls.put(column, Constant.createNull(column.type())));
+        Relation unmatched = Relations.extend(createJoin(JoinType.ANTI, right, left, condition, scope), nulls);
+        return new Relation.Union(
+                List.of(createJoin(JoinType.LEFT, left, right, condition, scope), unmatched),
+                Relations.concatenate(left.getColumns(), right.getColumns()));
+    }
+}

@@ -1,0 +1,159 @@
+package org.skyshard.planner.binding;
+
+import static org.skyshard.planner.scalar.Scalars.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/**
+ * An ADQL geometry as DOUBLE expressions in degrees. Plans have no geometry type: each function of geometries becomes
+ * an expression over the components.
+ *
+ * @param frame the upper-case name of the coordinate system; empty if none was given
+ * @param components ra and dec; for a circle, then the radius; for a polygon, repeated for each vertex
+ */
+public record Geometry(Shape shape, String frame, List<Scalar> components) {
+    private static final Constant ZERO = Constant.of(0.0);
+    private static final Constant HALF_TURN = Constant.of(180.0);
+    private static final Constant FULL_TURN = Constant.of(360.0);
+
+    public enum Shape {
+        POINT,
+        CIRCLE,
+        POLYGON
+    }
+
+    /** Returns the polygon whose great-circle sides cross the box's arms at right angles at their ends. */
+    static Geometry createBox(String frame, Scalar ra, Scalar dec, Scalar width, Scalar height) {
+        Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
+        Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
+        List<Scalar> vertices = new ArrayList<>();
+        for (double[] corner : new double[][] {{-0.5, -0.5}, {-0.5, 0.5}, {0.5, 0.5}, {0.5, -0.5}}) {
+            // The corner in the tangent plane, then as a vector in a frame whose x axis has the center's ra.
+            Scalar y = apply(
+                    Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, width, Constant.of(corner[0]))));
+            Scalar north = apply(
+                    Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, height, Constant.of(corner[1]))));
+            Scalar x = apply(Function.SUBTRACT, cosine, apply(Function.MULTIPLY, north, sine));
+            Scalar z = apply(Function.ADD, sine, apply(Function.MULTIPLY, north, cosine));
+            Scalar offset = apply(Function.DEGREES, apply(Function.ATAN2, y, x));
+            Scalar projected = apply(
+                    Function.SQRT, apply(Function.ADD, apply(Function.MULTIPLY, x, x), apply(Function.MULTIPLY, y, y)));
+            vertices.add(
+                    apply(Function.MOD, apply(Function.ADD, apply(Function.ADD, ra, offset), FULL_TURN), FULL_TURN));
+            vertices.add(apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
+        }
+        return new Geometry(Shape.POLYGON, frame, vertices);
+    }
+
+    Geometry mapComponents(UnaryOperator<Scalar> transform) {
+        return new Geometry(shape, frame, components.stream().map(transform).toList());
+    }
+
+    /** Returns the DALI text form: the components, separated by spaces. */
+    Scalar formatText() {
+        return formatText(components);
+    }
+
+    Scalar computeArea() {
+        if (shape == Shape.POLYGON) {
+            return new Call(Function.POLYGON_AREA, ValueType.DOUBLE, components);
+        }
+        Scalar sine =
+                apply(Function.SIN, apply(Function.RADIANS, apply(Function.MULTIPLY, getRadius(), Constant.of(0.5))));
+        return apply(Function.MULTIPLY, apply(Function.MULTIPLY, sine, sine), Constant.of(360 * 360 / Math.PI));
+    }
+
+    /** Returns the distance between the centers of two points or circles. */
+    Scalar computeDistance(Geometry other) {
+        return new Call(Function.DISTANCE, ValueType.DOUBLE, Relations.concatenate(getCenter(), other.getCenter()));
+    }
+
+    Scalar testWithin(Geometry outer) {
+        if (shape == Shape.POINT) {
+            return testIntersects(outer);
+        }
+        if (shape == Shape.CIRCLE && outer.shape == Shape.POLYGON) {
+            return Scalars.conjoin(
+                    outer.testContainsPosition(getCenter()),
+                    isAtMost(getRadius(), outer.computeEdgeDistance(getCenter())));
+        }
+        if (shape == Shape.CIRCLE) {
+            Scalar reach = apply(Function.ADD, computeDistance(outer), getRadius());
+            return Scalars.disjoin(isAtMost(reach, outer.getRadius()), isAtMost(HALF_TURN, outer.getRadius()));
+        }
+        if (outer.shape == Shape.POLYGON) {
+            return testPolygons(Function.POLYGON_WITHIN_POLYGON, outer);
+        }
+        // A polygon is within a circle if it avoids the circle's complement, which is a circle around the antipode.
+        List<Scalar> antipode = List.of(
+                apply(Function.ADD, outer.components.get(0), HALF_TURN),
+                apply(Function.NEGATE, outer.components.get(1)));
+        return Scalars.conjoin(
+                Scalars.negate(testContainsPosition(antipode)),
+                isAtMost(apply(Function.SUBTRACT, HALF_TURN, outer.getRadius()), computeEdgeDistance(antipode)));
+    }
+
+    Scalar testIntersects(Geometry other) {
+        if (shape.compareTo(other.shape) > 0) {
+            return other.testIntersects(this);
+        }
+        if (other.shape != Shape.POLYGON) {
+            return isAtMost(
+                    computeDistance(other),
+                    shape == Shape.POINT ? other.getRadius() : apply(Function.ADD, getRadius(), other.getRadius()));
+        }
+        return switch (shape) {
+            case POINT -> other.testContainsPosition(getCenter());
+            case CIRCLE ->
+                Scalars.disjoin(
+                        other.testContainsPosition(getCenter()),
+                        isAtMost(other.computeEdgeDistance(getCenter()), getRadius()));
+            case POLYGON -> testPolygons(Function.POLYGONS_INTERSECT, other);
+        };
+    }
+
+    List<Scalar> getCenter() {
+        return components.subList(0, 2);
+    }
+
+    private Scalar getRadius() {
+        return shape == Shape.CIRCLE ? components.get(2) : ZERO;
+    }
+
+    private Scalar testContainsPosition(List<Scalar> position) {
+        return new Call(Function.POLYGON_CONTAINS, ValueType.BOOLEAN, Relations.concatenate(position, components));
+    }
+
+    private Scalar computeEdgeDistance(List<Scalar> position) {
+        return new Call(Function.POLYGON_EDGE_DISTANCE, ValueType.DOUBLE, Relations.concatenate(position, components));
+    }
+
+    private Scalar testPolygons(Function function, Geometry other) {
+        List<Scalar> arguments = Relations.concatenate(components, other.components);
+        arguments.addFirst(Constant.of(components.size() / 2L));
+        return new Call(function, ValueType.BOOLEAN, arguments);
+    }
+
+    private static Scalar isAtMost(Scalar value, Scalar bound) {
+        return Scalars.createPredicate(Function.LESS_OR_EQUAL, value, bound);
+    }
+
+    /** Concatenates as a balanced tree, so that a polygon's text stays within the expression depth limit. */
+    private static Scalar formatText(List<Scalar> numbers) {
+        if (numbers.size() == 1) {
+            return Scalars.cast(numbers.getFirst(), ValueType.VARCHAR);
+        }
+        int middle = numbers.size() / 2;
+        Scalar prefix = apply(Function.CONCAT, formatText(numbers.subList(0, middle)), Constant.of(" "));
+        return apply(Function.CONCAT, prefix, formatText(numbers.subList(middle, numbers.size())));
+    }
+}

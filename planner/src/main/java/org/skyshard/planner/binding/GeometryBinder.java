@@ -1,0 +1,167 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds ADQL's geometry constructors and the functions of geometries. */
+final class GeometryBinder {
+    private static final Set<String> CONSTRUCTORS = Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID");
+    private static final Set<String> FUNCTIONS =
+            Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
+    private static final Set<String> EQUATORIAL_FRAMES = Set.of("ICRS", "FK5", "J2000");
+
+    private final ExpressionBinder expressions;
+
+    GeometryBinder(ExpressionBinder expressions) {
+        this.expressions = expressions;
+    }
+
+    static boolean isDefined(String name) {
+        return CONSTRUCTORS.contains(name) || FUNCTIONS.contains(name);
+    }
+
+    /** Binds a call as a scalar, which for a constructor is the geometry's text. */
+    Scalar bindCall(String name, SqlCall call) {
+        if (CONSTRUCTORS.contains(name)) {
+            return construct(name, call.getOperandList()).formatText();
+        }
+        if (name.equals("DISTANCE") && call.operandCount() == 4) {
+            List<Scalar> coordinates = expressions.bindAll(call.getOperandList());
+            return new Call(
+                    Function.DISTANCE,
+                    ValueType.DOUBLE,
+                    coordinates.stream()
+                            .map(value -> Coercions.toDouble(name, value))
+                            .toList());
+        }
+        boolean binary = name.equals("CONTAINS") || name.equals("INTERSECTS") || name.equals("DISTANCE");
+        if (name.equals("DISTANCE") && call.operandCount() != 2) {
+            throw new InvalidCallException(
+                    "DISTANCE takes two points or four numbers, not " + call.operandCount() + " argument(s)");
+        }
+        Coercions.checkArgumentCount(name, call.operandCount(), binary ? 2 : 1, binary ? 2 : 1);
+        Geometry first = requireGeometry(name, call.operand(0));
+        Geometry second = binary ? requireGeometry(name, call.operand(1)) : first;
+        if (!first.frame().isEmpty()
+                && !second.frame().isEmpty()
+                && !first.frame().equals(second.frame())) {
+            throw new InvalidCallException(name + " does not convert between the coordinate systems " + first.frame()
+                    + " and " + second.frame() + "; use GALACTIC_LONGITUDE and GALACTIC_LATITUDE");
+        }
+        return switch (name) {
+            case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testWithin(second));
+            case "INTERSECTS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testIntersects(second));
+            case "DISTANCE" -> requirePoint(name, first).computeDistance(requirePoint(name, second));
+            case "AREA" -> first.computeArea();
+            case "COORDSYS" -> Constant.of(first.frame().isEmpty() ? "ICRS" : first.frame());
+            default -> requirePoint(name, first).components().get(name.equals("COORD1") ? 0 : 1);
+        };
+    }
+
+    /** Returns the geometry that a constructor call or a column reference denotes, or null for any other node. */
+    @Nullable
+    Geometry findGeometry(SqlNode node) {
+        if (node instanceof SqlIdentifier identifier) {
+            Field field = expressions.findField(identifier);
+            return field == null ? null : field.geometry();
+        }
+        String name = ExpressionBinder.getFunctionName(node);
+        return CONSTRUCTORS.contains(name)
+                ? ExpressionBinder.reportAt(node, () -> construct(name, ((SqlCall) node).getOperandList()))
+                : null;
+    }
+
+    private Geometry requireGeometry(String name, SqlNode node) {
+        Geometry geometry = findGeometry(node);
+        if (geometry == null) {
+            String type = Types.getName(expressions.bind(node).type());
+            throw SqlErrors.create(node, name + " needs a POINT, CIRCLE, BOX or POLYGON, not " + type);
+        }
+        return geometry;
+    }
+
+    private static Geometry requirePoint(String name, Geometry geometry) {
+        if (geometry.shape() != Geometry.Shape.POINT) {
+            throw new InvalidCallException(name + " needs a POINT, not a " + geometry.shape());
+        }
+        return geometry;
+    }
+
+    private Geometry construct(String name, List<SqlNode> operands) {
+        if (name.equals("CENTROID")) {
+            Coercions.checkArgumentCount(name, operands.size(), 1, 1);
+            Geometry geometry = requireGeometry(name, operands.getFirst());
+            if (geometry.shape() == Geometry.Shape.POLYGON) {
+                throw new InvalidCallException("CENTROID is supported only for a POINT or CIRCLE");
+            }
+            return new Geometry(Geometry.Shape.POINT, geometry.frame(), geometry.getCenter());
+        }
+        String frame = "";
+        List<Scalar> numbers = new ArrayList<>();
+        for (SqlNode operand : operands) {
+            Geometry point = findGeometry(operand);
+            if (point != null) {
+                numbers.addAll(requirePoint(name, point).components());
+                frame = frame.isEmpty() ? point.frame() : frame;
+                continue;
+            }
+            Scalar value = expressions.bind(operand);
+            if (operand == operands.getFirst() && value instanceof Constant(var _, String system)) {
+                frame = parseFrame(system);
+            } else {
+                numbers.add(value);
+            }
+        }
+        boolean hasExtraNumber = switch (name) {
+            case "POINT" -> numbers.size() == 3;
+            case "CIRCLE" -> numbers.size() == 4;
+            default -> numbers.size() % 2 == 1;
+        };
+        if (hasExtraNumber && numbers.getFirst().type() == Types.NULL) {
+            // The coordinate system is NULL.
+            numbers.removeFirst();
+        }
+        numbers.replaceAll(value -> Coercions.toDouble(name, value));
+        return createGeometry(name, frame, numbers);
+    }
+
+    private static Geometry createGeometry(String name, String frame, List<Scalar> numbers) {
+        int count = numbers.size();
+        String expected = switch (name) {
+            case "POINT" -> count == 2 ? "" : "ra and dec";
+            case "CIRCLE" -> count == 3 ? "" : "a center and a radius";
+            case "BOX" -> count == 4 ? "" : "a center, a width and a height";
+            default -> count >= 6 && count % 2 == 0 ? "" : "three or more vertices";
+        };
+        if (!expected.isEmpty()) {
+            throw new InvalidCallException(name + " takes " + expected + ", not " + count + " number(s)");
+        }
+        for (int index = 1; index < (name.equals("POLYGON") ? count : 2); index += 2) {
+            double dec = Constant.getNumber(numbers.get(index));
+            if (Math.abs(dec) > 90) {
+                throw new InvalidCallException(name + " has declination " + dec + ", which is outside [-90, 90]");
+            }
+        }
+        return name.equals("BOX")
+                ? Geometry.createBox(frame, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3))
+                : new Geometry(Geometry.Shape.valueOf(name), frame, numbers);
+    }
+
+    private static String parseFrame(String system) {
+        String frame = system.strip().toUpperCase(Locale.ROOT).split("\\s+")[0];
+        return EQUATORIAL_FRAMES.contains(frame) ? "ICRS" : frame.startsWith("UNKNOWN") ? "" : frame;
+    }
+}

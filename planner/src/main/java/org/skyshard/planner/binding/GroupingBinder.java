@@ -1,0 +1,218 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.syntax.QueryLimits;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds GROUP BY, with ROLLUP, CUBE and GROUPING SETS, and builds the aggregation of one SELECT. */
+final class GroupingBinder {
+    /** A call of GROUPING. */
+    record GroupingCall(SqlCall node, List<Scalar> arguments) {}
+
+    private final Scope scope;
+    private final SelectList selectList;
+    private final Map<Scalar, Column> keyColumns = new LinkedHashMap<>();
+    private List<Set<Scalar>> groupingSets = List.of(Set.of());
+
+    GroupingBinder(ExpressionBinder expressions, SelectList selectList) {
+
+        this.scope = expressions.getScope();
+        this.selectList = selectList;
+    }
+
+    static Column bindGroupingCall(ExpressionBinder expressions, SqlCall call) {
+        Scope scope = expressions.getScope();
+        if (!scope.clause.allowsAggregates) {
+            throw new InvalidCallException("GROUPING is not allowed in " + scope.clause.description);
+        }
+        Coercions.checkArgumentCount("GROUPING", call.operandCount(), 1, Long.SIZE - 1);
+        Column placeholder = new Column(ValueType.BIGINT);
+        scope.groupingCalls.put(placeholder, new GroupingCall(call, expressions.bindAll(call.getOperandList())));
+        return placeholder;
+    }
+
+    void bindGroupBy(SqlNodeList items) {
+        boolean distinct = items.size() == 1 && items.get(0).getKind() == SqlKind.GROUP_BY_DISTINCT;
+        for (SqlNode item : distinct ? ((SqlCall) items.get(0)).getOperandList() : items) {
+            groupingSets = multiply(groupingSets, bindItem(item));
+        }
+        if (distinct) {
+            groupingSets = groupingSets.stream().distinct().toList();
+        }
+    }
+
+    /** Aggregates the input, and returns the builder for the clauses that follow. */
+    RelationBuilder aggregate(RelationBuilder input, SqlNode select) {
+        groupingSets.forEach(keys -> keys.forEach(key -> keyColumns.computeIfAbsent(key, input::materialize)));
+        Map<Column, Aggregation> calls = new LinkedHashMap<>();
+        scope.aggregates.forEach((call, placeholder) -> calls.put(placeholder, call.mapScalars(input::resolve)));
+        List<Column> keys = keyColumns.values().stream().distinct().toList();
+        Map<Scalar, Scalar> replacements = new HashMap<>(keyColumns);
+        Column setIndex = new Column(ValueType.BIGINT);
+        scope.groupingCalls.forEach(
+                (placeholder, call) -> replacements.put(placeholder, computeGrouping(call, setIndex)));
+        Relation aggregated = groupingSets.size() == 1
+                ? new Relation.Aggregate(input.getRelation(), keys, calls)
+                : aggregateSets(input.getRelation(), keys, calls, setIndex);
+        Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
+        keys.forEach(ungrouped::remove);
+        return new RelationBuilder(scope, aggregated, value -> {
+            Scalar rewritten = Scalars.substitute(value, replacements);
+            checkGrouped(rewritten, replacements, ungrouped, select);
+            return rewritten;
+        });
+    }
+
+    private void checkGrouped(Scalar value, Map<Scalar, Scalar> replacements, Set<Column> ungrouped, SqlNode select) {
+        for (Column column : Scalars.getColumns(value)) {
+            // The operands of IN and ANY are checked when they are resolved.
+            Set<Column> dependencies = scope.deferredValues.get(column) instanceof DeferredValue.Any any
+                    ? Relations.getFreeColumns(any.relation())
+                    : RelationBuilder.getDependencies(scope, column);
+            for (Column dependency : dependencies) {
+                if (ungrouped.contains(dependency) && !replacements.containsKey(dependency)) {
+                    SqlIdentifier reference = scope.references.get(dependency);
+                    String name = scope.fields.stream()
+                            .filter(field -> field.column() == dependency)
+                            .map(Field::getName)
+                            .findFirst()
+                            .orElse("of a geometry");
+                    throw SqlErrors.create(
+                            reference == null ? select : reference,
+                            "column " + name + " must appear in GROUP BY or in an aggregate function");
+                }
+            }
+        }
+    }
+
+    /** An empty set gets a global aggregate of its own, because it has a row even if the input has none. */
+    private Relation aggregateSets(
+            Relation source, List<Column> keys, Map<Column, Aggregation> calls, Column setIndex) {
+        Relation input = Determinism.makeRepeatable(source);
+        List<Column> outputs = Relations.concatenate(keys, calls.keySet());
+        outputs.add(setIndex);
+        Map<Column, Column> keyCopies = Relations.createCopies(keys);
+        List<Relation> branches = new ArrayList<>();
+        List<Map<Column, Scalar>> projections = new ArrayList<>();
+        for (int index = 0; index < groupingSets.size(); index++) {
+            List<Column> present =
+                    groupingSets.get(index).stream().map(keyColumns::get).toList();
+            Map<Column, Scalar> assignments =
+                    Relations.createIdentity(present.isEmpty() ? calls.keySet() : input.getColumns());
+            keyCopies.forEach((key, copy) -> assignments.put(
+                    present.isEmpty() ? key : copy, present.contains(key) ? key : Constant.createNull(key.type())));
+            assignments.put(setIndex, Constant.of((long) index));
+            if (present.isEmpty()) {
+                branches.add(new Relation.Project(new Relation.Aggregate(input, List.of(), calls), assignments));
+            } else {
+                projections.add(assignments);
+            }
+        }
+        if (!projections.isEmpty()) {
+            Relation grouped = new Relation.Aggregate(
+                    new Relation.Expand(input, projections),
+                    Relations.concatenate(keyCopies.values(), List.of(setIndex)),
+                    calls);
+            Map<Column, Scalar> assignments = Relations.createIdentity(outputs);
+            assignments.putAll(keyCopies);
+            branches.add(new Relation.Project(grouped, assignments));
+        }
+        return branches.size() == 1 ? branches.getFirst() : new Relation.Union(branches, outputs);
+    }
+
+    private Scalar computeGrouping(GroupingCall call, Column setIndex) {
+        if (!keyColumns.keySet().containsAll(call.arguments())) {
+            throw SqlErrors.create(call.node(), "the arguments of GROUPING must be GROUP BY expressions");
+        }
+        List<Scalar> branches = new ArrayList<>();
+        for (int index = 0; index < groupingSets.size(); index++) {
+            long mask = 0;
+            for (Scalar argument : call.arguments()) {
+                mask = mask << 1 | (groupingSets.get(index).contains(argument) ? 0 : 1);
+            }
+            if (index < groupingSets.size() - 1) {
+                branches.add(Scalars.createPredicate(Function.EQUAL, setIndex, Constant.of((long) index)));
+            }
+            branches.add(Constant.of(mask));
+        }
+        return branches.size() == 1 ? branches.getFirst() : new Call(Function.CASE, ValueType.BIGINT, branches);
+    }
+
+    private List<Set<Scalar>> bindItem(SqlNode item) {
+        List<Set<Scalar>> sets = new ArrayList<>();
+        switch (item.getKind()) {
+            case GROUPING_SETS -> ((SqlCall) item).getOperandList().forEach(operand -> sets.addAll(bindItem(operand)));
+            case ROLLUP -> {
+                sets.add(Set.of());
+                for (SqlNode operand : ((SqlCall) item).getOperandList()) {
+                    sets.addAll(multiply(List.of(sets.getLast()), bindItem(operand)));
+                }
+            }
+            case CUBE -> {
+                sets.add(Set.of());
+                for (SqlNode operand : ((SqlCall) item).getOperandList()) {
+                    sets.addAll(multiply(sets, bindItem(operand)));
+                }
+            }
+            default -> {
+                List<SqlNode> nodes = item instanceof SqlNodeList list
+                        ? list
+                        : item.getKind() == SqlKind.ROW ? ((SqlCall) item).getOperandList() : List.of(item);
+                Set<Scalar> keys = new LinkedHashSet<>();
+                nodes.forEach(node -> keys.addAll(bindKey(node)));
+                keys.forEach(key -> Scalars.collectColumns(key, scope.groupedColumns));
+                sets.add(keys);
+            }
+        }
+        return sets;
+    }
+
+    /** A geometry groups by its components. */
+    private List<Scalar> bindKey(SqlNode node) {
+        return scope.bindInClause(Clause.GROUP_BY, () -> {
+            SelectList.Item item = selectList.findByOrdinal(node);
+            if (item == null && node instanceof SqlIdentifier identifier && !hasColumn(identifier)) {
+                item = selectList.findByName(node);
+            }
+            SelectList.Output output = selectList.bindItem(item == null ? new SelectList.Item("", node, null) : item);
+            Geometry geometry = output.geometry();
+            return Relations.concatenate(List.of(output.value()), geometry == null ? List.of() : geometry.components());
+        });
+    }
+
+    private boolean hasColumn(SqlIdentifier identifier) {
+        return scope.fields.stream().anyMatch(field -> field.getName().equalsIgnoreCase(identifier.names.getLast()));
+    }
+
+    private static List<Set<Scalar>> multiply(List<Set<Scalar>> first, List<Set<Scalar>> second) {
+        QueryLimits.GROUPING_SETS.check((long) first.size() * second.size());
+        List<Set<Scalar>> product = new ArrayList<>();
+        for (Set<Scalar> left : first) {
+            second.forEach(right -> product.add(new LinkedHashSet<>(Relations.concatenate(left, right))));
+        }
+        return product;
+    }
+}

@@ -1,0 +1,105 @@
+package org.skyshard.planner.binding;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds literals, type names and the expressions that must be constant. */
+final class Literals {
+    private static final int DECIMAL_PRECISION = 38;
+
+    private Literals() {}
+
+    static Scalar bindLiteral(SqlLiteral literal) {
+        if (literal instanceof SqlNumericLiteral number) {
+            return bindNumber(number);
+        }
+        if (literal instanceof SqlUnknownLiteral timestamp) {
+            return Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);
+        }
+        return switch (literal.getTypeName()) {
+            case NULL -> Constant.createNull(Types.NULL);
+            case BOOLEAN -> literal.getValue() == null ? Constant.UNKNOWN : Constant.of(literal.booleanValue());
+            case CHAR -> Constant.of(literal.getValueAs(String.class));
+            default ->
+                throw new InvalidCallException("literals of type " + literal.getTypeName() + " are not supported");
+        };
+    }
+
+    static Scalar bindCast(Scalar value, SqlNode typeNode) {
+        String name =
+                typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
+        if (typeNode instanceof SqlDataTypeSpec type
+                && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
+                && basic.getScale() > 0) {
+            Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
+            return Scalars.apply(Function.ROUND, number, Constant.of((long) basic.getScale()));
+        }
+        ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
+            case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
+            case "SMALLINT" -> ValueType.SMALLINT;
+            case "INTEGER" -> ValueType.INTEGER;
+            case "BIGINT" -> ValueType.BIGINT;
+            case "REAL" -> ValueType.REAL;
+            case "DOUBLE", "FLOAT" -> ValueType.DOUBLE;
+            case "DECIMAL" -> ValueType.DECIMAL;
+            case "CHAR", "VARCHAR", "TEXT" -> ValueType.VARCHAR;
+            case "TIMESTAMP" -> ValueType.TIMESTAMP;
+            default ->
+                throw new InvalidCallException("unknown type " + name + "; the types are BOOLEAN, SMALLINT, INTEGER,"
+                        + " BIGINT, REAL, DOUBLE, DECIMAL, VARCHAR and TIMESTAMP");
+        };
+        return Coercions.castExplicitly(value, type);
+    }
+
+    static long requireInteger(String name, Scalar value) {
+        if (!(Simplifier.simplify(Coercions.toBigint(name, value)) instanceof Constant(var _, Long integer))) {
+            throw new InvalidCallException(name + " must be a constant integer");
+        }
+        return integer;
+    }
+
+    /** Returns the value of TOP, LIMIT or OFFSET. */
+    static long bindRowCount(@Nullable SqlNode node, long defaultCount) {
+        if (node == null) {
+            return defaultCount;
+        }
+        if (!(node instanceof SqlNumericLiteral number && number.isExact())) {
+            throw SqlErrors.create(node, "a row count must be a non-negative integer");
+        }
+        return number.getValueAs(BigDecimal.class)
+                .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                .longValue();
+    }
+
+    private static Constant bindNumber(SqlNumericLiteral literal) {
+        BigDecimal number = literal.getValueAs(BigDecimal.class);
+        if (!literal.isExact() || number.precision() > DECIMAL_PRECISION) {
+            if (Double.isInfinite(number.doubleValue())) {
+                throw new InvalidCallException("the number " + number + " is outside the range of DOUBLE");
+            }
+            return Constant.of(number.doubleValue());
+        }
+        BigInteger integer = number.toBigIntegerExact();
+        if (integer.bitLength() >= Long.SIZE) {
+            return new Constant(ValueType.DECIMAL, integer);
+        }
+        return new Constant(
+                integer.bitLength() < Integer.SIZE ? ValueType.INTEGER : ValueType.BIGINT, integer.longValue());
+    }
+}

@@ -1,0 +1,152 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.skyshard.planner.PlanningContext;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.syntax.ParsedStatement;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
+public final class QueryBinder {
+    private final ParsedStatement statement;
+    private final PlanningContext context;
+    private final TableResolver tables;
+
+    public QueryBinder(ParsedStatement statement, PlanningContext context) {
+        this.statement = statement;
+        this.context = context;
+        this.tables = new TableResolver(context, statement.query());
+    }
+
+    public BoundQuery bindStatement() {
+        return bindQuery(
+                statement.query(),
+                new SelectBinder.Suffix(List.of(), Relation.Sort.NO_LIMIT, 0, true),
+                new Scope(null, List.of()));
+    }
+
+    /** Returns the overlap margin of the release that the statement reads; 0 if it reads none. */
+    public double getOverlapDegrees() {
+        return tables.getOverlapDegrees();
+    }
+
+    BoundQuery bindQuery(SqlNode node, Scope scope) {
+        return bindQuery(node, SelectBinder.Suffix.NONE, scope);
+    }
+
+    TableResolver getTables() {
+        return tables;
+    }
+
+    long getRandomSeed() {
+        return context.getRandomSeed();
+    }
+
+    boolean isGroupsKeyword(SqlParserPos position) {
+        return statement.groupsFrames().contains(position);
+    }
+
+    private BoundQuery bindQuery(SqlNode node, SelectBinder.Suffix suffix, Scope scope) {
+        boolean hasSuffix =
+                !suffix.order().isEmpty() || suffix.limit() != Relation.Sort.NO_LIMIT || suffix.offset() > 0;
+        BoundQuery query;
+        if (node instanceof SqlWith with) {
+            query = bindQuery(with.body, suffix, bindCommonTables(with, scope));
+        } else if (node instanceof SqlSelect select && !(hasSuffix && ParsedStatement.isParenthesizedTop(select))) {
+            query = SelectBinder.bindSelect(this, select, suffix, scope);
+        } else if (hasSuffix) {
+            query = SelectBinder.bindSuffix(this, bindQuery(node, scope), suffix, scope);
+        } else if (node instanceof SqlOrderBy ordered) {
+            long limit = Literals.bindRowCount(ordered.fetch, Relation.Sort.NO_LIMIT);
+            long offset = Literals.bindRowCount(ordered.offset, 0);
+            query = bindQuery(
+                    ordered.query, new SelectBinder.Suffix(ordered.orderList, limit, offset, suffix.atRoot()), scope);
+        } else if (node.getKind() == SqlKind.VALUES) {
+            query = bindValues((SqlCall) node, scope);
+        } else if (node.isA(SqlKind.SET_QUERY)) {
+            query = new SetOperationBinder(this, scope).bindOperation((SqlCall) node);
+        } else {
+            throw SqlErrors.create(node, "expected a query");
+        }
+        Relations.checkSize(query.relation());
+        return query;
+    }
+
+    private Scope bindCommonTables(SqlWith with, Scope parent) {
+        Scope scope = new Scope(parent, List.of());
+        for (SqlNode node : with.withList) {
+            SqlWithItem item = (SqlWithItem) node;
+            if (item.recursive.booleanValue()) {
+                throw SqlErrors.create(with, "WITH RECURSIVE is not supported");
+            }
+            BoundQuery query =
+                    bindQuery(item.query, scope).renameFields(item.columnList == null ? List.of() : item.columnList);
+            BoundQuery table = new BoundQuery(Determinism.makeRepeatable(query.relation()), query.fields());
+            if (scope.commonTables.put(Scope.normalizeName(item.name.getSimple()), table) != null) {
+                throw SqlErrors.create(item.name, "WITH query " + item.name + " is defined twice");
+            }
+        }
+        return scope;
+    }
+
+    private BoundQuery bindValues(SqlCall values, Scope parent) {
+        Scope scope = new Scope(parent, List.of());
+        ExpressionBinder expressions = new ExpressionBinder(this, scope);
+        List<List<Scalar>> valuesByColumn = new ArrayList<>();
+        int columnCount = values.<SqlCall>operand(0).operandCount();
+        for (SqlNode row : values.getOperandList()) {
+            if (((SqlCall) row).operandCount() != columnCount) {
+                throw SqlErrors.create(
+                        row, "the row has " + ((SqlCall) row).operandCount() + " value(s), expected " + columnCount);
+            }
+        }
+        List<Field> fields = new ArrayList<>();
+        for (int index = 0; index < columnCount; index++) {
+            List<Scalar> column = new ArrayList<>();
+            for (SqlNode row : values.getOperandList()) {
+                column.add(expressions.bind(Clause.VALUES, ((SqlCall) row).operand(index)));
+            }
+            valuesByColumn.add(ExpressionBinder.reportAt(values, () -> Coercions.unify("VALUES", column)));
+            fields.add(Field.create(
+                    "column" + (index + 1),
+                    new Column(valuesByColumn.getLast().getFirst().type())));
+        }
+        List<Column> columns = fields.stream().map(Field::column).toList();
+        List<List<Constant>> constantRows = new ArrayList<>();
+        List<Relation> branches = new ArrayList<>();
+        for (int row = 0; row < values.operandCount(); row++) {
+            RelationBuilder builder = new RelationBuilder(scope, Relations.SINGLE_ROW);
+            Map<Column, Scalar> assignments = new LinkedHashMap<>();
+            for (int index = 0; index < columnCount; index++) {
+                assignments.put(
+                        columns.get(index),
+                        builder.resolve(valuesByColumn.get(index).get(row)));
+            }
+            if (assignments.values().stream().allMatch(Constant.class::isInstance)) {
+                constantRows.add(
+                        assignments.values().stream().map(Constant.class::cast).toList());
+            } else {
+                branches.add(new Relation.Project(builder.getRelation(), assignments));
+            }
+        }
+        branches.add(new Relation.Values(columns, constantRows));
+        return new BoundQuery(
+                branches.size() == 1 ? branches.getFirst() : new Relation.Union(branches, columns), fields);
+    }
+}

@@ -1,0 +1,202 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
+
+/** The named scalar functions other than geometry and RAND. */
+final class ScalarFunctions {
+    /** The AB magnitude of one nanojansky. */
+    private static final Constant NANOJANSKY_ZERO_POINT = Constant.of(31.4);
+
+    private record Definition(
+            int minimumArguments, int maximumArguments, BiFunction<String, List<Scalar>, Scalar> binding) {}
+
+    private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
+
+    static {
+        for (Function function : List.of(
+                Function.SQRT,
+                Function.EXP,
+                Function.LOG10,
+                Function.SIN,
+                Function.COS,
+                Function.TAN,
+                Function.COT,
+                Function.ASIN,
+                Function.ACOS,
+                Function.ATAN,
+                Function.DEGREES,
+                Function.RADIANS)) {
+            defineOnDoubles(function.name(), function, 1);
+        }
+        defineOnDoubles("LN LOG", Function.LN, 1);
+        defineOnDoubles("POWER POW", Function.POWER, 2);
+        defineOnDoubles("ATAN2", Function.ATAN2, 2);
+        defineOnDoubles("GALACTIC_LONGITUDE GALACTIC_L", Function.GALACTIC_LONGITUDE, 2);
+        defineOnDoubles("GALACTIC_LATITUDE GALACTIC_B", Function.GALACTIC_LATITUDE, 2);
+        define("PI", 0, 0, (_, _) -> Constant.of(Math.PI));
+        define("ABS", 1, 1, (name, arguments) -> bindArithmetic(name, Function.ABS, arguments));
+        define("SIGN", 1, 1, (name, arguments) -> bindArithmetic(name, Function.SIGN, arguments));
+        define("MOD", 2, 2, (name, arguments) -> bindArithmetic(name, Function.MOD, arguments));
+        define("FLOOR", 1, 1, (name, arguments) -> bindRounding(name, Function.FLOOR, arguments));
+        define("CEILING CEIL", 1, 1, (name, arguments) -> bindRounding(name, Function.CEILING, arguments));
+        define("ROUND", 1, 2, (name, arguments) -> bindRounding(name, Function.ROUND, arguments));
+        define("TRUNCATE TRUNC", 1, 2, (name, arguments) -> bindRounding(name, Function.TRUNCATE, arguments));
+        for (Function function : List.of(Function.BIT_AND, Function.BIT_OR, Function.BIT_XOR, Function.BIT_NOT)) {
+            int count = function == Function.BIT_NOT ? 1 : 2;
+            define(
+                    function.name(),
+                    count,
+                    count,
+                    (name, arguments) -> new Call(
+                            function,
+                            ValueType.BIGINT,
+                            arguments.stream()
+                                    .map(value -> Coercions.toBigint(name, value))
+                                    .toList()));
+        }
+        for (Function function : List.of(Function.COALESCE, Function.GREATEST, Function.LEAST)) {
+            define(function.name(), 1, Integer.MAX_VALUE, (name, arguments) -> {
+                List<Scalar> values = Coercions.unify(name, arguments);
+                Scalar first = values.getFirst();
+                return values.size() == 1 || first.type() == Types.NULL
+                        ? first
+                        : new Call(function, first.type(), values);
+            });
+        }
+        define(
+                "NULLIF",
+                2,
+                2,
+                (_, arguments) -> Scalars.createCase(
+                        Coercions.compare(Function.EQUAL, arguments.get(0), arguments.get(1)),
+                        Constant.createNull(arguments.get(0).type()),
+                        arguments.get(0)));
+
+        defineOnStrings("LOWER", Function.LOWER, ValueType.VARCHAR, 1);
+        defineOnStrings("UPPER", Function.UPPER, ValueType.VARCHAR, 1);
+        defineOnStrings("CHAR_LENGTH CHARACTER_LENGTH LENGTH", Function.CHAR_LENGTH, ValueType.BIGINT, 1);
+        defineOnStrings("POSITION", Function.POSITION, ValueType.BIGINT, 2);
+        defineOnStrings("REPLACE", Function.REPLACE, ValueType.VARCHAR, 3);
+        define("TRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.TRIM, arguments));
+        define("LTRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.LEFT_TRIM, arguments));
+        define("RTRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.RIGHT_TRIM, arguments));
+        define("SUBSTRING SUBSTR", 2, 3, (name, arguments) -> {
+            List<Scalar> converted = new ArrayList<>(toStrings(name, arguments.subList(0, 1)));
+            arguments.stream().skip(1).forEach(value -> converted.add(Coercions.toBigint(name, value)));
+            return new Call(Function.SUBSTRING, ValueType.VARCHAR, converted);
+        });
+
+        define(
+                "IVO_HEALPIX_INDEX",
+                3,
+                3,
+                (name, arguments) -> Call.of(
+                        Function.HEALPIX_INDEX,
+                        ValueType.BIGINT,
+                        Coercions.toBigint(name, arguments.get(0)),
+                        Coercions.toDouble(name, arguments.get(1)),
+                        Coercions.toDouble(name, arguments.get(2))));
+        define("FLUX_TO_MAGNITUDE FLUX_TO_MAG", 1, 2, (name, arguments) -> {
+            Scalar logarithm = Scalars.apply(Function.LOG10, Coercions.toDouble(name, arguments.getFirst()));
+            return Scalars.apply(
+                    Function.SUBTRACT,
+                    getZeroPoint(name, arguments),
+                    Scalars.apply(Function.MULTIPLY, logarithm, Constant.of(2.5)));
+        });
+        define("MAGNITUDE_TO_FLUX MAG_TO_FLUX", 1, 2, (name, arguments) -> {
+            Scalar difference = Scalars.apply(
+                    Function.SUBTRACT, getZeroPoint(name, arguments), Coercions.toDouble(name, arguments.getFirst()));
+            return Scalars.apply(
+                    Function.POWER, Constant.of(10.0), Scalars.apply(Function.DIVIDE, difference, Constant.of(2.5)));
+        });
+    }
+
+    private ScalarFunctions() {}
+
+    static boolean isDefined(String name) {
+        return DEFINITIONS.containsKey(name);
+    }
+
+    static Scalar bindCall(String name, List<Scalar> arguments) {
+        Definition definition = Objects.requireNonNull(DEFINITIONS.get(name));
+        Coercions.checkArgumentCount(
+                name, arguments.size(), definition.minimumArguments(), definition.maximumArguments());
+        return definition.binding().apply(name, arguments);
+    }
+
+    static Scalar bindArithmetic(String name, Function function, List<Scalar> operands) {
+        List<Scalar> numbers = Coercions.toArithmetic(name, operands);
+        return new Call(function, numbers.getFirst().type(), numbers);
+    }
+
+    static List<Scalar> toStrings(String name, List<Scalar> values) {
+        return values.stream()
+                .map(value -> Coercions.requireType(name, value, ValueType.VARCHAR))
+                .toList();
+    }
+
+    private static Scalar bindRounding(String name, Function function, List<Scalar> arguments) {
+        Scalar value = Coercions.toArithmetic(name, arguments.subList(0, 1)).getFirst();
+        if (arguments.size() == 1 && Types.isInteger(value.type())) {
+            return value;
+        }
+        if (function == Function.FLOOR || function == Function.CEILING) {
+            return Scalars.apply(function, value);
+        }
+        return Scalars.apply(
+                function, value, arguments.size() == 1 ? Constant.of(0L) : Coercions.toBigint(name, arguments.get(1)));
+    }
+
+    private static Scalar bindTrim(String name, Function function, List<Scalar> arguments) {
+        List<Scalar> strings = toStrings(name, arguments);
+        return Scalars.apply(function, strings.getFirst(), strings.size() == 1 ? Constant.of(" ") : strings.get(1));
+    }
+
+    private static Scalar getZeroPoint(String name, List<Scalar> arguments) {
+        return arguments.size() == 1 ? NANOJANSKY_ZERO_POINT : Coercions.toDouble(name, arguments.get(1));
+    }
+
+    private static void defineOnDoubles(String names, Function function, int argumentCount) {
+        define(
+                names,
+                argumentCount,
+                argumentCount,
+                (name, arguments) -> new Call(
+                        function,
+                        ValueType.DOUBLE,
+                        arguments.stream()
+                                .map(value -> Coercions.toDouble(name, value))
+                                .toList()));
+    }
+
+    private static void defineOnStrings(String names, Function function, ValueType type, int argumentCount) {
+        define(
+                names,
+                argumentCount,
+                argumentCount,
+                (name, arguments) -> new Call(function, type, toStrings(name, arguments)));
+    }
+
+    /** {@code names} are separated by spaces. */
+    private static void define(
+            String names,
+            int minimumArguments,
+            int maximumArguments,
+            BiFunction<String, List<Scalar>, Scalar> binding) {
+        for (String name : names.split(" ")) {
+            DEFINITIONS.put(name, new Definition(minimumArguments, maximumArguments, binding));
+        }
+    }
+}

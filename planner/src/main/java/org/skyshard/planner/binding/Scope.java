@@ -1,0 +1,100 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/**
+ * The names that one SELECT can see, and the calls found in its expressions that need operators of their own. Such a
+ * call is bound as a placeholder column, which the operator later defines.
+ */
+final class Scope {
+    final @Nullable Scope parent;
+    final List<Field> fields;
+
+    /** WITH queries, select list aliases and named windows, by lower-case name. */
+    final Map<String, BoundQuery> commonTables = new HashMap<>();
+
+    final Map<String, SqlNode> aliases = new HashMap<>();
+    final Map<String, SqlWindow> namedWindows = new HashMap<>();
+
+    final Map<Aggregation, Column> aggregates = new LinkedHashMap<>();
+    final Map<Column, GroupingBinder.GroupingCall> groupingCalls = new LinkedHashMap<>();
+    final Map<WindowBinder.Request, Column> windows = new LinkedHashMap<>();
+    final Map<Column, DeferredValue> deferredValues = new HashMap<>();
+    /** Keeps the placeholder of a node that is bound repeatedly through an alias or ordinal. */
+    final IdentityHashMap<SqlNode, Column> deferredNodes = new IdentityHashMap<>();
+
+    /** The columns that GROUP BY references. */
+    final Set<Column> groupedColumns = new HashSet<>();
+    /** A reference to each column outside aggregates, for the error about an ungrouped column. */
+    final Map<Column, SqlIdentifier> references = new HashMap<>();
+
+    Clause clause = Clause.WHERE;
+
+    Scope(@Nullable Scope parent, List<Field> fields) {
+        this.parent = parent;
+        this.fields = fields;
+    }
+
+    static String normalizeName(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns this scope's field for the identifier, or null. Letter case only decides between several matches. */
+    @Nullable
+    Field findField(SqlIdentifier identifier) {
+        int last = identifier.names.size() - 1;
+        String name = identifier.names.get(last);
+        List<String> qualifier = identifier.names.subList(0, last);
+        List<Field> matches = new ArrayList<>();
+        for (Field field : fields) {
+            if (field.getName().equalsIgnoreCase(name) && field.matchesQualifier(qualifier)) {
+                matches.add(field);
+            }
+        }
+        if (matches.size() <= 1) {
+            return matches.isEmpty() ? null : matches.getFirst();
+        }
+        List<Field> exact =
+                matches.stream().filter(field -> field.getName().equals(name)).toList();
+        boolean sameTable = matches.stream().map(Field::qualifier).distinct().count() == 1;
+        if (exact.size() == 1 && (sameTable || identifier.isComponentQuoted(last))) {
+            return exact.getFirst();
+        }
+        throw SqlErrors.create(
+                identifier, "column " + identifier + " is ambiguous; qualify it with a table name or alias");
+    }
+
+    @Nullable
+    BoundQuery findCommonTable(String name) {
+        BoundQuery table = commonTables.get(normalizeName(name));
+        return table != null || parent == null ? table : parent.findCommonTable(name);
+    }
+
+    boolean isAggregated() {
+        return !aggregates.isEmpty() || !groupedColumns.isEmpty();
+    }
+
+    <T> T bindInClause(Clause newClause, Supplier<T> binding) {
+        Clause previous = clause;
+        clause = newClause;
+        T result = binding.get();
+        clause = previous;
+        return result;
+    }
+}

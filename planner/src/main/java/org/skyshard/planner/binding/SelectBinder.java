@@ -1,0 +1,157 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.logical.Ordering;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.syntax.ParsedStatement;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds one SELECT, with its ORDER BY and row limits. */
+final class SelectBinder {
+    /** ORDER BY, LIMIT and OFFSET. An order that no limit depends on is kept only at the root. */
+    record Suffix(List<SqlNode> order, long limit, long offset, boolean atRoot) {
+        static final Suffix NONE = new Suffix(List.of(), Relation.Sort.NO_LIMIT, 0, false);
+    }
+
+    private final Scope scope;
+    private final ExpressionBinder expressions;
+    private final RelationBuilder input;
+
+    private SelectBinder(QueryBinder queries, BoundQuery from, Scope parent) {
+        this.scope = new Scope(parent, from.fields());
+        this.expressions = new ExpressionBinder(queries, scope);
+        this.input = new RelationBuilder(scope, from.relation());
+    }
+
+    static BoundQuery bindSelect(QueryBinder queries, SqlSelect select, Suffix suffix, Scope parent) {
+        SqlNode fromNode = select.getFrom();
+        BoundQuery from = fromNode == null
+                ? new BoundQuery(Relations.SINGLE_ROW, List.of())
+                : new FromBinder(queries, parent).bindFrom(fromNode);
+        long limit =
+                Math.min(suffix.limit(), Literals.bindRowCount(ParsedStatement.getTop(select), Relation.Sort.NO_LIMIT));
+        return new SelectBinder(queries, from, parent)
+                .bindClauses(select, new Suffix(suffix.order(), limit, suffix.offset(), suffix.atRoot()));
+    }
+
+    /** Applies the suffix to a set operation, VALUES or a query that already has one. */
+    static BoundQuery bindSuffix(QueryBinder queries, BoundQuery query, Suffix suffix, Scope parent) {
+        SelectBinder binder = new SelectBinder(queries, query, parent);
+        SelectList selectList = new SelectList(binder.expressions, List.of(SqlIdentifier.STAR));
+        List<SelectList.Output> outputs =
+                selectList.getItems().stream().map(selectList::bindItem).toList();
+        List<WindowBinder.SortExpression> order = binder.bindOrder(Clause.SET_ORDER_BY, suffix, selectList, outputs);
+        return buildOutput(binder.input, outputs, null, order, suffix);
+    }
+
+    private BoundQuery bindClauses(SqlSelect select, Suffix suffix) {
+        SelectList selectList = new SelectList(expressions, select.getSelectList());
+        for (SqlNode node : select.getWindowList()) {
+            SqlWindow window = (SqlWindow) node;
+            scope.namedWindows.put(Scope.normalizeName(String.valueOf(window.getDeclName())), window);
+        }
+        input.addFilter(expressions.bindCondition(Clause.WHERE, select.getWhere()));
+        GroupingBinder grouping = new GroupingBinder(expressions, selectList);
+        SqlNodeList groupBy = select.getGroup();
+        if (groupBy != null) {
+            grouping.bindGroupBy(groupBy);
+        }
+        List<SelectList.Output> outputs = scope.bindInClause(
+                Clause.SELECT,
+                () -> selectList.getItems().stream().map(selectList::bindItem).toList());
+        Scalar having = expressions.bindCondition(Clause.HAVING, select.getHaving());
+        Scalar qualify = expressions.bindCondition(Clause.ORDER_BY, select.getQualify());
+        List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, suffix, selectList, outputs);
+
+        boolean aggregated =
+                groupBy != null || select.getHaving() != null || scope.isAggregated() || !scope.groupingCalls.isEmpty();
+        RelationBuilder builder = aggregated ? grouping.aggregate(input, select) : input;
+        builder.addFilter(having);
+        WindowBinder.addWindows(scope, builder);
+        builder.addFilter(qualify);
+        return buildOutput(builder, outputs, select.isDistinct() ? select : null, order, suffix);
+    }
+
+    private List<WindowBinder.SortExpression> bindOrder(
+            Clause clause, Suffix suffix, SelectList selectList, List<SelectList.Output> outputs) {
+        List<WindowBinder.SortExpression> order = new ArrayList<>();
+        for (SqlNode node : suffix.order()) {
+            OrderItem key = OrderItem.parse(node);
+            SelectList.Item item = selectList.findByOrdinal(key.expression());
+            if (item == null) {
+                item = scope.bindInClause(
+                                Clause.SELECT, () -> Optional.ofNullable(selectList.findByName(key.expression())))
+                        .orElse(null);
+            }
+            Scalar value = item == null
+                    ? expressions.bind(clause, key.expression())
+                    : outputs.get(selectList.getItems().indexOf(item)).value();
+            order.add(new WindowBinder.SortExpression(value, key.descending(), key.nullsFirst()));
+        }
+        return order;
+    }
+
+    /** {@code distinct} is the SELECT if it has DISTINCT. */
+    private static BoundQuery buildOutput(
+            RelationBuilder builder,
+            List<SelectList.Output> outputs,
+            @Nullable SqlNode distinct,
+            List<WindowBinder.SortExpression> order,
+            Suffix suffix) {
+        Map<Column, Scalar> assignments = new LinkedHashMap<>();
+        UnaryOperator<Scalar> assign = value -> {
+            Column column = new Column(value.type());
+            assignments.put(column, builder.resolve(value));
+            return column;
+        };
+        List<Field> fields = new ArrayList<>();
+        Map<Scalar, Column> outputColumns = new HashMap<>();
+        for (SelectList.Output output : outputs) {
+            Column column = (Column) assign.apply(output.value());
+            outputColumns.putIfAbsent(output.value(), column);
+            Field source = output.source();
+            Geometry geometry = output.geometry();
+            Field field = source == null ? Field.create(output.name(), column) : source.withName(output.name());
+            fields.add(new Field(
+                    List.of(),
+                    field.schema(),
+                    column,
+                    geometry == null ? null : geometry.mapComponents(assign),
+                    false));
+        }
+        List<Column> visibleColumns = List.copyOf(assignments.keySet());
+        Map<Column, Ordering> orderings = new LinkedHashMap<>();
+        for (WindowBinder.SortExpression key : order) {
+            if (distinct != null
+                    && !Scalars.referencesOnly(Scalars.substitute(key.value(), outputColumns), visibleColumns)) {
+                throw SqlErrors.create(distinct, "with SELECT DISTINCT, ORDER BY can use only the select list");
+            }
+            Column column = outputColumns.computeIfAbsent(key.value(), value -> (Column) assign.apply(value));
+            orderings.putIfAbsent(column, new Ordering(column, key.descending(), key.nullsFirst()));
+        }
+        Relation relation = new Relation.Project(builder.getRelation(), assignments);
+        if (distinct != null) {
+            relation = Relations.removeDuplicates(relation, relation.getColumns());
+        }
+        Relation.Sort sort =
+                new Relation.Sort(relation, List.copyOf(orderings.values()), suffix.limit(), suffix.offset());
+        boolean sorted = sort.removesRows() || (suffix.atRoot() && !orderings.isEmpty());
+        return new BoundQuery(sorted ? sort : relation, fields);
+    }
+}

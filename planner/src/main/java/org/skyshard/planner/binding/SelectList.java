@@ -1,0 +1,140 @@
+package org.skyshard.planner.binding;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** The items of a select list, with stars expanded. */
+final class SelectList {
+    /** An expression, or a field that a star stands for. */
+    record Item(
+            String name, @Nullable SqlNode node, @Nullable Field field) {}
+
+    /** A bound item. {@code source} supplies the annotations of a plain column reference. */
+    record Output(
+            String name,
+            Scalar value,
+            @Nullable Geometry geometry,
+            @Nullable Field source) {}
+
+    private final ExpressionBinder expressions;
+    private final List<Item> items = new ArrayList<>();
+
+    SelectList(ExpressionBinder expressions, List<SqlNode> nodes) {
+        this.expressions = expressions;
+        for (SqlNode node : nodes) {
+            if (node instanceof SqlIdentifier identifier && identifier.isStar()) {
+                expandStar(identifier);
+            } else if (node.getKind() == SqlKind.AS) {
+                SqlNode expression = ((SqlCall) node).operand(0);
+                String alias = ((SqlCall) node).<SqlIdentifier>operand(1).getSimple();
+                expressions.getScope().aliases.putIfAbsent(Scope.normalizeName(alias), expression);
+                items.add(new Item(alias, expression, null));
+            } else {
+                items.add(new Item(deriveName(node), node, null));
+            }
+        }
+    }
+
+    List<Item> getItems() {
+        return items;
+    }
+
+    Output bindItem(Item item) {
+        SqlNode node = item.node();
+        if (node == null) {
+            Field field = Objects.requireNonNull(item.field());
+            return new Output(item.name(), field.column(), field.geometry(), field);
+        }
+        Scalar value = expressions.bind(node);
+        Field source = node instanceof SqlIdentifier identifier ? expressions.findField(identifier) : null;
+        if (source != null && source.column() == value) {
+            // An unaliased column keeps the letter case of its definition.
+            boolean aliased = !expressions.getScope().aliases.isEmpty()
+                    && expressions.getScope().aliases.get(Scope.normalizeName(item.name())) == node;
+            boolean named = aliased || !item.name().equalsIgnoreCase(source.getName());
+            return new Output(named ? item.name() : source.getName(), value, source.geometry(), source);
+        }
+        return new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, null);
+    }
+
+    /** Returns the item whose position an integer literal gives; null for any other node. */
+    @Nullable
+    Item findByOrdinal(SqlNode node) {
+        if (!(node instanceof SqlNumericLiteral literal && literal.isExact())) {
+            return null;
+        }
+        double position = literal.getValueAs(BigDecimal.class).doubleValue();
+        if (position < 1 || position > items.size()) {
+            throw SqlErrors.create(
+                    node,
+                    "position " + literal.toValue() + " is not in the select list, which has " + items.size()
+                            + " item(s)");
+        }
+        return items.get((int) position - 1);
+    }
+
+    /** Returns the item that an unqualified identifier names; null if there is none, and for any other node. */
+    @Nullable
+    Item findByName(SqlNode node) {
+        if (!(node instanceof SqlIdentifier identifier && identifier.isSimple())) {
+            return null;
+        }
+        List<Item> matches = items.stream()
+                .filter(item -> item.name().equalsIgnoreCase(identifier.getSimple()))
+                .toList();
+        if (matches.size() > 1
+                && matches.stream()
+                                .map(item -> bindItem(item).value())
+                                .distinct()
+                                .count()
+                        > 1) {
+            matches = matches.stream()
+                    .filter(item -> item.name().equals(identifier.getSimple()))
+                    .toList();
+            if (matches.size() != 1) {
+                throw SqlErrors.create(node, "output column " + identifier + " is ambiguous");
+            }
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
+    }
+
+    private void expandStar(SqlIdentifier star) {
+        List<String> qualifier = star.names.subList(0, star.names.size() - 1);
+        int previousCount = items.size();
+        for (Field field : expressions.getScope().fields) {
+            if (field.matchesQualifier(qualifier)) {
+                items.add(new Item(field.getName(), null, field));
+            }
+        }
+        if (items.size() == previousCount) {
+            throw SqlErrors.create(
+                    star,
+                    qualifier.isEmpty()
+                            ? "SELECT * needs a FROM clause"
+                            : "no table is named " + String.join(".", qualifier) + " here");
+        }
+    }
+
+    private static String deriveName(SqlNode node) {
+        if (node instanceof SqlIdentifier identifier) {
+            return identifier.names.getLast();
+        }
+        return switch (node.getKind()) {
+            case OVER, FILTER, WITHIN_GROUP -> deriveName(((SqlCall) node).operand(0));
+            default -> {
+                String name = ExpressionBinder.getFunctionName(node);
+                yield name.isEmpty() ? "expression" : Scope.normalizeName(name) + "_value";
+            }
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds UNION, INTERSECT and EXCEPT. */
+final class SetOperationBinder {
+    private final QueryBinder queries;
+    private final Scope scope;
+
+    SetOperationBinder(QueryBinder queries, Scope scope) {
+        this.queries = queries;
+        this.scope = scope;
+    }
+
+    BoundQuery bindOperation(SqlCall call) {
+        // A chain of the same UNION is one operator, so that its length is not limited by the nesting depth.
+        List<SqlNode> operands = new ArrayList<>(call.getOperandList().reversed());
+        while (call.getKind() == SqlKind.UNION
+                && operands.getLast() instanceof SqlCall nested
+                && nested.getOperator() == call.getOperator()) {
+            operands.removeLast();
+            operands.addAll(nested.getOperandList().reversed());
+        }
+        List<BoundQuery> inputs = operands.reversed().stream()
+                .map(operand -> queries.bindQuery(operand, scope))
+                .toList();
+        List<Field> fields = unifyFields(call, inputs);
+        List<Column> columns = fields.stream().map(Field::column).toList();
+        boolean all = ((SqlSetOperator) call.getOperator()).isAll();
+        if (call.getKind() == SqlKind.UNION) {
+            Relation union = new Relation.Union(
+                    inputs.stream().map(input -> convert(input, columns)).toList(), columns);
+            return new BoundQuery(all ? union : Relations.removeDuplicates(union, columns), fields);
+        }
+        Relation left = convert(inputs.get(0), columns);
+        Relation right = convert(inputs.get(1), columns);
+        if (all) {
+            // The n-th copy of a row matches only an n-th copy.
+            Column copyNumber = new Column(ValueType.BIGINT);
+            left = Relations.numberRows(left, columns, List.of(), copyNumber);
+            right = Relations.numberRows(right, columns, List.of(), copyNumber);
+        } else {
+            left = Relations.removeDuplicates(left, columns);
+        }
+        Map<Column, Column> copies = Relations.createCopies(right.getColumns());
+        JoinType type = call.getKind() == SqlKind.INTERSECT ? JoinType.SEMI : JoinType.ANTI;
+        return new BoundQuery(
+                Relations.join(type, left, Relations.rename(right, copies), Relations.matchCopies(copies)), fields);
+    }
+
+    private static List<Field> unifyFields(SqlCall call, List<BoundQuery> inputs) {
+        String name = call.getOperator().getName();
+        List<Field> fields = new ArrayList<>(inputs.getFirst().fields());
+        for (BoundQuery input : inputs) {
+            if (input.fields().size() != fields.size()) {
+                throw SqlErrors.create(
+                        call,
+                        "the queries of " + name + " have " + fields.size() + " and "
+                                + input.fields().size() + " columns");
+            }
+            for (int index = 0; index < fields.size(); index++) {
+                ValueType first = fields.get(index).column().type();
+                ValueType second = input.fields().get(index).column().type();
+                ValueType type = Types.findCommonType(first, second);
+                if (type == null) {
+                    throw SqlErrors.create(
+                            call, name + " cannot combine " + first + " and " + second + " in column " + (index + 1));
+                }
+                fields.set(index, fields.get(index).withColumn(new Column(type), null));
+            }
+        }
+        return fields;
+    }
+
+    private static Relation convert(BoundQuery input, List<Column> columns) {
+        Map<Column, Scalar> assignments = new LinkedHashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            assignments.put(
+                    columns.get(index),
+                    Scalars.cast(
+                            input.fields().get(index).column(),
+                            columns.get(index).type()));
+        }
+        return Relations.project(input.relation(), assignments);
+    }
+}

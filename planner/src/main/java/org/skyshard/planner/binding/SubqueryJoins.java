@@ -1,0 +1,182 @@
+package org.skyshard.planner.binding;
+
+import static org.skyshard.planner.scalar.Scalars.createPredicate;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Nullability;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.rewrite.Decorrelator;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+
+/** Turns subqueries into joins with a builder's relation. The rewrites hold whether or not a subquery is correlated. */
+final class SubqueryJoins {
+    private static final Constant ZERO = Constant.of(0L);
+
+    /** An expression over a relation. */
+    private record Value(Relation relation, Scalar scalar) {
+        /** Inlines the relation's top projections, which may be correlated, into the expression. */
+        Value inlineProjections() {
+            return relation instanceof Relation.Project(var input, var assignments)
+                    ? new Value(input, Scalars.substitute(scalar, assignments)).inlineProjections()
+                    : this;
+        }
+    }
+
+    private final RelationBuilder builder;
+
+    SubqueryJoins(RelationBuilder builder) {
+        this.builder = builder;
+    }
+
+    /** Keeps the rows for which the subquery has a row that satisfies the condition, or has none if negated. */
+    void filterExists(Relation subquery, Scalar condition, boolean negated) {
+        if (condition.equals(Constant.TRUE)
+                && Relations.getFreeColumns(subquery).isEmpty()) {
+            Scalar exists = computeExists(subquery);
+            builder.setRelation(Relations.filter(builder.getRelation(), negated ? Scalars.negate(exists) : exists));
+            return;
+        }
+        Value match = new Value(subquery, condition).inlineProjections();
+        builder.setRelation(Decorrelator.joinLateral(
+                negated ? JoinType.ANTI : JoinType.SEMI, builder.getRelation(), match.relation(), match.scalar()));
+    }
+
+    void filterIn(DeferredValue.Any in, boolean negated) {
+        Scalar match = Coercions.compareRows(Function.EQUAL, in.operands(), in.outputs());
+        boolean neverNull =
+                in.operands().stream().allMatch(value -> Nullability.isNeverNull(builder.getRelation(), value))
+                        && in.outputs().stream().allMatch(value -> Nullability.isNeverNull(in.relation(), value));
+        if (!negated || neverNull) {
+            filterExists(in.relation(), match, negated);
+            return;
+        }
+        Relation subquery = Determinism.makeRepeatable(in.relation());
+        filterExists(subquery, match, true);
+        Scalar unknown = in.operands().size() == 1
+                ? testUnknown(in, joinAggregates(subquery, createNullCounts(in)))
+                : computeUnknownRow(in, subquery, match);
+        builder.setRelation(Relations.filter(builder.getRelation(), Scalars.negate(unknown)));
+    }
+
+    Scalar computeScalar(Relation subquery, Column output) {
+        Value value = new Value(subquery, output).inlineProjections();
+        if (value.relation() instanceof Relation.Aggregate(var input, var keys, var calls) && keys.isEmpty()) {
+            List<Scalar> results = joinAggregates(input, List.copyOf(calls.values()));
+            Map<Column, Scalar> replacements = new HashMap<>();
+            calls.keySet().forEach(column -> replacements.put(column, results.get(replacements.size())));
+            return Scalars.substitute(value.scalar(), replacements);
+        }
+        List<Scalar> results = joinAggregates(
+                limitIfUncorrelated(value.relation(), 2),
+                List.of(Aggregation.COUNT_ROWS, Aggregation.of(AggregateFunction.MIN, output.type(), value.scalar())));
+        return Scalars.createFailure(
+                createPredicate(Function.GREATER, results.get(0), Constant.of(1L)),
+                "a scalar subquery returned more than one row",
+                results.get(1));
+    }
+
+    Scalar computeExists(Relation subquery) {
+        Relation rows = new Value(subquery, Constant.TRUE).inlineProjections().relation();
+        Scalar count = joinAggregates(limitIfUncorrelated(rows, 1), List.of(Aggregation.COUNT_ROWS))
+                .getFirst();
+        return createPredicate(Function.GREATER, count, ZERO);
+    }
+
+    /** Returns TRUE if any comparison is TRUE, else NULL if any is NULL, else FALSE. */
+    Scalar computeAny(DeferredValue.Any any) {
+        Relation subquery = Determinism.makeRepeatable(any.relation());
+        Scalar match = Coercions.compareRows(any.comparison(), any.operands(), any.outputs());
+        Scalar found;
+        Scalar unknown;
+        if (any.operands().size() > 1) {
+            found = computeExists(Relations.filter(subquery, match));
+            unknown = computeUnknownRow(any, subquery, match);
+        } else if (any.comparison() == Function.EQUAL) {
+            found = computeExists(Relations.filter(subquery, match));
+            unknown = testUnknown(any, joinAggregates(subquery, createNullCounts(any)));
+        } else {
+            // An inequality holds for some value only if it holds for the least or the greatest.
+            Scalar output = any.outputs().getFirst();
+            List<Scalar> results = joinAggregates(
+                    subquery,
+                    Relations.concatenate(
+                            createNullCounts(any),
+                            List.of(
+                                    Aggregation.of(AggregateFunction.MIN, output.type(), output),
+                                    Aggregation.of(AggregateFunction.MAX, output.type(), output))));
+            found = Scalars.disjoin(
+                    createPredicate(any.comparison(), any.operands().getFirst(), results.get(2)),
+                    createPredicate(any.comparison(), any.operands().getFirst(), results.get(3)));
+            unknown = testUnknown(any, results);
+        }
+        return Scalars.createCase(found, Constant.TRUE, unknown, Constant.UNKNOWN, Constant.FALSE);
+    }
+
+    private static List<Aggregation> createNullCounts(DeferredValue.Any any) {
+        return List.of(
+                Aggregation.COUNT_ROWS,
+                Aggregation.of(
+                        AggregateFunction.COUNT, ValueType.BIGINT, any.outputs().getFirst()));
+    }
+
+    /** Tests whether some comparison of single values is NULL, given the counts of rows and of non-NULL values. */
+    private static Scalar testUnknown(DeferredValue.Any any, List<Scalar> counts) {
+        return Scalars.conjoin(
+                createPredicate(Function.GREATER, counts.get(0), ZERO),
+                Scalars.disjoin(
+                        createPredicate(Function.IS_NULL, any.operands().getFirst()),
+                        createPredicate(Function.LESS, counts.get(1), counts.get(0))));
+    }
+
+    private Scalar computeUnknownRow(DeferredValue.Any any, Relation subquery, Scalar match) {
+        boolean neverNull =
+                any.operands().stream().allMatch(value -> Nullability.isNeverNull(builder.getRelation(), value))
+                        && any.outputs().stream().allMatch(value -> Nullability.isNeverNull(subquery, value));
+        return neverNull
+                ? Constant.FALSE
+                : computeExists(Relations.filter(subquery, createPredicate(Function.IS_NULL, match)));
+    }
+
+    private static Relation limitIfUncorrelated(Relation subquery, long limit) {
+        return Relations.getFreeColumns(subquery).isEmpty()
+                ? new Relation.Sort(subquery, List.of(), limit, 0)
+                : subquery;
+    }
+
+    /** Joins the global aggregates of the subquery to each row, and returns their values. */
+    private List<Scalar> joinAggregates(Relation subquery, List<Aggregation> aggregations) {
+        Map<Column, Aggregation> calls = new LinkedHashMap<>();
+        aggregations.forEach(call -> calls.put(new Column(call.type()), call.mapScalars(Simplifier::simplify)));
+        Relation global = new Relation.Aggregate(subquery, List.of(), calls);
+        Relation outer = builder.getRelation();
+        if (Collections.disjoint(Relations.getFreeColumns(global), outer.getColumns())) {
+            builder.setRelation(Relations.join(JoinType.INNER, outer, global, Constant.TRUE));
+            return List.copyOf(calls.keySet());
+        }
+        // With a constant key, an empty input gives no row, as after decorrelation; the outer join restores the row.
+        Column key = new Column(ValueType.BOOLEAN);
+        Relation grouped =
+                new Relation.Aggregate(Relations.extend(subquery, Map.of(key, Constant.TRUE)), List.of(key), calls);
+        builder.setRelation(Decorrelator.joinLateral(JoinType.LEFT, outer, grouped, Constant.TRUE));
+        List<Scalar> values = new ArrayList<>();
+        calls.forEach(
+                (column, call) -> values.add(call.isCount() ? Scalars.apply(Function.COALESCE, column, ZERO) : column));
+        return values;
+    }
+}

@@ -1,0 +1,69 @@
+package org.skyshard.planner.logical;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
+
+/** Predicts, for the rewrites that precede stage planning, which operators will run in a chunk stage. */
+public final class ChunkLocality {
+    private ChunkLocality() {}
+
+    public static boolean isChunked(TableSchema table) {
+        return table.kind() == TableKind.PARTITIONED || table.kind() == TableKind.CHILD;
+    }
+
+    public static boolean scansChunks(Relation relation) {
+        return Relations.contains(relation, node -> node instanceof Relation.Scan scan && isChunked(scan.table()));
+    }
+
+    /** Returns the value's origin if it is a chunked table and no operator in between needs an exchange; else null. */
+    public static @Nullable ColumnOrigin findLocalOrigin(Relation relation, Scalar value) {
+        ColumnOrigin origin = ColumnOrigin.find(relation, value);
+        return origin != null && origin.isChunked() && isLocalPath(relation, origin.scan()) ? origin : null;
+    }
+
+    public static boolean isLocalParentId(Relation relation, Scalar value) {
+        ColumnOrigin origin = findLocalOrigin(relation, value);
+        return origin != null && origin.isParentId();
+    }
+
+    /** Returns true if the join equates the parent IDs of two chunk-local inputs. */
+    public static boolean isParentKeyJoin(Relation.Join join, JoinCondition condition) {
+        return condition.keys().stream()
+                .anyMatch(
+                        key -> isLocalParentId(join.left(), key.left()) && isLocalParentId(join.right(), key.right()));
+    }
+
+    /** Returns true if the join pairs the positions of two partitioned tables within the overlap margin. */
+    public static boolean isOverlapJoin(Relation.Join join, JoinCondition condition, double overlapDegrees) {
+        DistanceCondition distance = condition.distance();
+        return distance != null
+                && isPartitioned(findLocalOrigin(join.left(), distance.first().ra()))
+                && isPartitioned(findLocalOrigin(join.right(), distance.second().ra()))
+                && condition.getMaximumRadius(join) <= overlapDegrees;
+    }
+
+    private static boolean isPartitioned(@Nullable ColumnOrigin origin) {
+        return origin != null && origin.getTable().kind() == TableKind.PARTITIONED;
+    }
+
+    private static boolean isLocalPath(Relation relation, Relation.Scan scan) {
+        return switch (relation) {
+            case Relation.Leaf _ -> relation == scan;
+            case Relation.Sort _, Relation.Shared _, Relation.Union _ -> false;
+            case Relation.Aggregate(var input, var keys, var _) -> hasParentId(input, keys) && isLocalPath(input, scan);
+            case Relation.Window window ->
+                hasParentId(window.input(), window.partition()) && isLocalPath(window.input(), scan);
+            default -> relation.getInputs().stream().anyMatch(input -> isLocalPath(input, scan));
+        };
+    }
+
+    private static boolean hasParentId(Relation input, List<Column> keys) {
+        return keys.stream()
+                .map(key -> ColumnOrigin.find(input, key))
+                .anyMatch(origin -> origin != null && origin.isParentId());
+    }
+}

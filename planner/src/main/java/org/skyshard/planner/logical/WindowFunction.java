@@ -1,0 +1,46 @@
+package org.skyshard.planner.logical;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.WindowCall;
+import org.skyshard.planner.scalar.Scalar;
+
+/**
+ * A call of a window function, without its partitioning and ordering.
+ *
+ * @param template the plan's message without the fields that refer to columns
+ * @param aggregation present if the template's kind is AGGREGATE
+ */
+public record WindowFunction(
+        WindowCall template,
+        List<Scalar> arguments,
+        @Nullable Aggregation aggregation) {
+    public static final WindowFunction ROW_NUMBER = new WindowFunction(
+            createDefaultFrame().setKind(WindowCall.Kind.ROW_NUMBER).build(), List.of(), null);
+
+    /** Returns a template with the frame RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW. */
+    public static WindowCall.Builder createDefaultFrame() {
+        return WindowCall.newBuilder().setEnd(WindowCall.Bound.newBuilder().setKind(WindowCall.Bound.Kind.CURRENT_ROW));
+    }
+
+    public WindowFunction mapScalars(UnaryOperator<Scalar> transform) {
+        return new WindowFunction(
+                template,
+                arguments.stream().map(transform).toList(),
+                aggregation == null ? null : aggregation.mapScalars(transform));
+    }
+
+    public List<Scalar> getScalars() {
+        return aggregation == null ? arguments : aggregation.getScalars();
+    }
+
+    /** Returns true if the result can depend on the order of rows with equal sort keys. */
+    public boolean dependsOnPeerOrder() {
+        return switch (template.getKind()) {
+            case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+            case AGGREGATE -> template.getFrameUnit() == WindowCall.FrameUnit.ROWS;
+            default -> true;
+        };
+    }
+}

@@ -1,0 +1,249 @@
+package org.skyshard.planner.physical;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.ColumnRange;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.IdList;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.Region;
+import org.skyshard.plan.RegionUnion;
+import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.DistanceCondition;
+import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.KnownRows;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Comparisons;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ExpressionCodec;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
+
+/**
+ * Derives pruning constraints from the conditions that every output row of a chunked fragment satisfies. Only
+ * conditions that reject NULL are used, so a row that an outer or anti join invents never causes pruning.
+ */
+final class ConstraintExtractor {
+    /** The largest table of constants that is turned into an ID list or into cones. */
+    private static final int MAXIMUM_JOIN_IDS = 100_000;
+
+    private static final int MAXIMUM_JOIN_CONES = 2_000;
+
+    private final Distribution.Chunked chunked;
+
+    ConstraintExtractor(Distribution.Chunked chunked) {
+        this.chunked = chunked;
+    }
+
+    List<ScanConstraint> extract(Scalar condition) {
+        List<ScanConstraint> constraints = new ArrayList<>();
+        Map<Distribution.StoredColumn, ColumnRange> ranges = new LinkedHashMap<>();
+        for (Scalar conjunct : Scalars.getConjuncts(condition)) {
+            if (conjunct instanceof Call call) {
+                addRegionOrIds(call, constraints);
+                addRange(call, ranges);
+            }
+        }
+        ranges.forEach((source, range) -> {
+            if (source.isRa() || source.isDec()) {
+                constraints.add(createRegions(source, List.of(createCoordinateRange(source, ranges))));
+            } else if (!source.isParentId() || constraints.stream().noneMatch(ScanConstraint::hasIds)) {
+                constraints.add(createConstraint(source).setRange(range).build());
+            }
+        });
+        return constraints;
+    }
+
+    /** Derives constraints on the left input from a right input whose rows are known: an upload or VALUES. */
+    List<ScanConstraint> extractFromJoin(JoinInputs inputs) {
+        Relation.Join join = inputs.join();
+        List<ScanConstraint> constraints = new ArrayList<>();
+        if (join.type() != JoinType.INNER && join.type() != JoinType.SEMI) {
+            return constraints;
+        }
+        for (JoinCondition.Key key : inputs.condition().keys()) {
+            Distribution.StoredColumn source = chunked.findSource(key.left());
+            if (source != null && isExactId(key.left()) && !inputs.matchesNulls(key)) {
+                KnownRows.find(join.right(), List.of(key.right()), MAXIMUM_JOIN_IDS)
+                        .ifPresent(rows -> constraints.add(createIds(
+                                source, rows.stream().map(List::getFirst).toList())));
+            }
+        }
+        DistanceCondition distance = inputs.condition().distance();
+        Distribution.StoredColumn position = distance == null ? null : findSlicePosition(distance.first());
+        if (distance != null && position != null) {
+            double radius = inputs.condition().getMaximumRadius(join);
+            KnownRows.find(
+                            join.right(),
+                            List.of(distance.second().ra(), distance.second().dec()),
+                            MAXIMUM_JOIN_CONES)
+                    .map(rows -> rows.stream()
+                            .filter(row -> !row.get(0).isNull() && !row.get(1).isNull())
+                            .map(row -> createCone(row.get(0), row.get(1), radius))
+                            .toList())
+                    .filter(cones -> cones.stream().allMatch(Optional::isPresent))
+                    .ifPresent(cones -> constraints.add(createRegions(
+                            position, cones.stream().map(Optional::orElseThrow).toList())));
+        }
+        return constraints;
+    }
+
+    private void addRegionOrIds(Call call, List<ScanConstraint> constraints) {
+        DistanceCondition distance = DistanceCondition.match(call);
+        if (distance != null) {
+            for (DistanceCondition oriented : List.of(distance, distance.reverse())) {
+                Distribution.StoredColumn position = findSlicePosition(oriented.first());
+                if (position != null) {
+                    createCone(oriented.second().ra(), oriented.second().dec(), Constant.getNumber(oriented.radius()))
+                            .ifPresent(cone -> constraints.add(createRegions(position, List.of(cone))));
+                }
+            }
+        } else if (call.function() == Function.POLYGON_CONTAINS) {
+            Distribution.StoredColumn position =
+                    findSlicePosition(new DistanceCondition.Position(call.getArgument(0), call.getArgument(1)));
+            List<Double> coordinates =
+                    call.arguments().stream().skip(2).map(Constant::getNumber).toList();
+            if (position != null && coordinates.stream().allMatch(Double::isFinite)) {
+                Region polygon = Region.newBuilder()
+                        .setPolygon(Region.Polygon.newBuilder().addAllCoordinates(coordinates))
+                        .build();
+                constraints.add(createRegions(position, List.of(polygon)));
+            }
+        } else if (call.function() == Function.OR) {
+            addUnions(call.arguments(), constraints);
+        } else if (isEqualityWithConstants(call) && isExactId(call.getArgument(0))) {
+            constraints.add(createIds(
+                    Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
+                    call.arguments().stream().skip(1).map(Constant.class::cast).toList()));
+        }
+    }
+
+    /** A disjunction has a constraint only if each disjunct has one of the same kind on the same table. */
+    private void addUnions(List<Scalar> disjuncts, List<ScanConstraint> constraints) {
+        List<ScanConstraint.Builder> unions = new ArrayList<>();
+        extract(disjuncts.getFirst()).stream()
+                .filter(constraint -> !constraint.hasRange())
+                .forEach(constraint -> unions.add(constraint.toBuilder()));
+        for (int index = 1; index < disjuncts.size() && !unions.isEmpty(); index++) {
+            List<ScanConstraint> alternatives = extract(disjuncts.get(index));
+            unions.removeIf(union -> {
+                Optional<ScanConstraint> match = alternatives.stream()
+                        .filter(other ->
+                                other.getTable().equals(union.getTable()) && other.getKindCase() == union.getKindCase())
+                        .findFirst();
+                match.ifPresent(other -> {
+                    if (other.hasIds()) {
+                        union.getIdsBuilder().addAllValues(other.getIds().getValuesList());
+                    } else {
+                        union.getRegionsBuilder()
+                                .addAllRegions(other.getRegions().getRegionsList());
+                    }
+                });
+                return match.isEmpty();
+            });
+        }
+        unions.forEach(union -> constraints.add(union.build()));
+    }
+
+    /** Bounds are closed, because converting to DOUBLE can make a strictly smaller value equal. */
+    private void addRange(Call call, Map<Distribution.StoredColumn, ColumnRange> ranges) {
+        boolean isBound = Comparisons.isComparison(call.function()) && call.function() != Function.NOT_EQUAL;
+        Distribution.StoredColumn source = isBound ? chunked.findSource(call.getArgument(0)) : null;
+        if (source == null
+                || !source.inSlice()
+                || !Types.isNumeric(call.getArgument(0).type())) {
+            return;
+        }
+        double bound = Constant.getNumber(call.getArgument(1));
+        if (Double.isNaN(bound)) {
+            return;
+        }
+        ColumnRange.Builder range = ranges.getOrDefault(source, createFullRange(source)).toBuilder();
+        if (call.function() != Function.LESS && call.function() != Function.LESS_OR_EQUAL) {
+            range.setMinimum(Math.max(range.getMinimum(), bound));
+        }
+        if (call.function() != Function.GREATER && call.function() != Function.GREATER_OR_EQUAL) {
+            range.setMaximum(Math.min(range.getMaximum(), bound));
+        }
+        ranges.put(source, range.build());
+    }
+
+    private static ColumnRange createFullRange(Distribution.StoredColumn source) {
+        return ColumnRange.newBuilder()
+                .setColumn(source.index())
+                .setMinimum(Double.NEGATIVE_INFINITY)
+                .setMaximum(Double.POSITIVE_INFINITY)
+                .build();
+    }
+
+    /** Combines the ra and dec ranges of one scan. An empty range becomes one value, which still encloses all matches. */
+    private static Region createCoordinateRange(
+            Distribution.StoredColumn source, Map<Distribution.StoredColumn, ColumnRange> ranges) {
+        Region.CoordinateRange.Builder region = Region.CoordinateRange.newBuilder()
+                .setMaximumRa(360)
+                .setMinimumDec(-90)
+                .setMaximumDec(90);
+        ranges.forEach((other, range) -> {
+            if (other.scan() == source.scan() && other.isRa()) {
+                region.setMinimumRa(Math.clamp(range.getMinimum(), 0, 360));
+                region.setMaximumRa(Math.clamp(range.getMaximum(), region.getMinimumRa(), 360));
+            } else if (other.scan() == source.scan() && other.isDec()) {
+                region.setMinimumDec(Math.clamp(range.getMinimum(), -90, 90));
+                region.setMaximumDec(Math.clamp(range.getMaximum(), region.getMinimumDec(), 90));
+            }
+        });
+        return Region.newBuilder().setRange(region).build();
+    }
+
+    private static boolean isEqualityWithConstants(Call call) {
+        return (call.function() == Function.EQUAL || call.function() == Function.IN)
+                && call.getArgument(1) instanceof Constant;
+    }
+
+    private boolean isExactId(Scalar value) {
+        return chunked.isParentId(value) && value.type() != ValueType.DECIMAL;
+    }
+
+    private Distribution.@Nullable StoredColumn findSlicePosition(DistanceCondition.Position position) {
+        Distribution.StoredColumn source = chunked.findPosition(position);
+        return source != null && source.inSlice() ? source : null;
+    }
+
+    /** Returns nothing unless the center is a valid constant position and the radius is a number. */
+    private static Optional<Region> createCone(Scalar ra, Scalar dec, double radius) {
+        Region.Cone.Builder cone = Region.Cone.newBuilder()
+                .setRa(Constant.getNumber(ra))
+                .setDec(Constant.getNumber(dec))
+                .setRadius(Math.clamp(radius, 0, 180));
+        return Double.isFinite(cone.getRa()) && Math.abs(cone.getDec()) <= 90 && !Double.isNaN(radius)
+                ? Optional.of(Region.newBuilder().setCone(cone).build())
+                : Optional.empty();
+    }
+
+    private static ScanConstraint createRegions(Distribution.StoredColumn source, List<Region> regions) {
+        return createConstraint(source)
+                .setRegions(RegionUnion.newBuilder().addAllRegions(regions))
+                .build();
+    }
+
+    private static ScanConstraint createIds(Distribution.StoredColumn source, List<Constant> ids) {
+        IdList.Builder list = IdList.newBuilder();
+        ids.stream()
+                .filter(id -> !id.isNull())
+                .distinct()
+                .forEach(id -> list.addValues(ExpressionCodec.encodeLiteral(id)));
+        return createConstraint(source).setIds(list).build();
+    }
+
+    private static ScanConstraint.Builder createConstraint(Distribution.StoredColumn source) {
+        return ScanConstraint.newBuilder().setTable(source.table().name());
+    }
+}

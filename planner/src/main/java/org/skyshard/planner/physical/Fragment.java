@@ -1,0 +1,115 @@
+package org.skyshard.planner.physical;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.skyshard.plan.Filter;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Project;
+import org.skyshard.plan.SortKey;
+import org.skyshard.planner.logical.Ordering;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.ExpressionCodec;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
+
+/** The operator tree of a stage that is still open: more operators can be added on top. */
+record Fragment(PlanNode node, List<Column> columns, Distribution distribution) {
+    static Fragment create(PlanNode.Builder node, List<Column> columns, Distribution distribution) {
+        for (Column column : columns) {
+            node.addOutputTypes(Types.toPlanType(column.type()));
+        }
+        return new Fragment(node.build(), columns, distribution);
+    }
+
+    /** Returns a node that has this fragment as its first input. */
+    PlanNode.Builder createParent() {
+        return PlanNode.newBuilder().addInputs(node);
+    }
+
+    Fragment withDistribution(Distribution newDistribution) {
+        return new Fragment(node, columns, newDistribution);
+    }
+
+    boolean isSingle() {
+        return distribution instanceof Distribution.Single;
+    }
+
+    int getIndex(Column column) {
+        return ExpressionCodec.getIndex(column, columns);
+    }
+
+    List<Integer> getIndexes(List<Column> selected) {
+        return selected.stream().map(this::getIndex).toList();
+    }
+
+    /** Returns the index of the column that {@link #compute} returned for the value. */
+    int getIndex(Scalar value, Map<Scalar, Column> computed) {
+        return getIndex(value instanceof Column column ? column : Objects.requireNonNull(computed.get(value)));
+    }
+
+    List<SortKey> encodeOrder(List<Ordering> order) {
+        return order.stream()
+                .map(key -> SortKey.newBuilder()
+                        .setColumn(getIndex(key.column()))
+                        .setDescending(key.descending())
+                        .setNullsFirst(key.nullsFirst())
+                        .build())
+                .toList();
+    }
+
+    Fragment filter(Scalar condition) {
+        Filter.Builder filter = Filter.newBuilder().setCondition(ExpressionCodec.encode(condition, columns));
+        return create(
+                createParent().setFilter(filter),
+                columns,
+                distribution instanceof Distribution.Chunked chunked
+                        ? chunked.addConstraints(new ConstraintExtractor(chunked).extract(condition))
+                        : distribution);
+    }
+
+    Fragment project(Map<Column, Scalar> assignments) {
+        List<Column> outputs = List.copyOf(assignments.keySet());
+        List<Scalar> values = List.copyOf(assignments.values());
+        if (values.equals(columns)) {
+            return new Fragment(node, outputs, distribution.project(assignments));
+        }
+        // A selection of a projection's columns is one projection.
+        boolean merges = node.hasProject() && values.stream().allMatch(Column.class::isInstance);
+        Project.Builder project = Project.newBuilder();
+        for (Scalar value : values) {
+            project.addExpressions(
+                    merges
+                            ? node.getProject().getExpressions(getIndex((Column) value))
+                            : ExpressionCodec.encode(value, columns));
+        }
+        PlanNode.Builder parent = PlanNode.newBuilder().addInputs(merges ? node.getInputs(0) : node);
+        return create(parent.setProject(project), outputs, distribution.project(assignments));
+    }
+
+    Fragment select(List<Column> selected) {
+        return selected.equals(columns) ? this : project(Relations.createIdentity(selected));
+    }
+
+    /** Appends a column for each value that is not one. {@code computed} records them, and is shared by branches. */
+    Fragment compute(Collection<Scalar> values, Map<Scalar, Column> computed) {
+        Map<Column, Scalar> assignments = Relations.createIdentity(columns);
+        for (Scalar value : values) {
+            if (!(value instanceof Column)) {
+                assignments.put(computed.computeIfAbsent(value, _ -> new Column(value.type())), value);
+            }
+        }
+        return assignments.size() == columns.size() ? this : project(assignments);
+    }
+
+    /** Returns true if the tree is only filters and projections over a leaf. */
+    boolean isScanChain() {
+        PlanNode current = node;
+        while (current.hasFilter() || current.hasProject()) {
+            current = current.getInputs(0);
+        }
+        return current.getInputsCount() == 0;
+    }
+}

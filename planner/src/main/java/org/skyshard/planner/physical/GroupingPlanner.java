@@ -1,0 +1,179 @@
+package org.skyshard.planner.physical;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.ValueType;
+import org.skyshard.plan.Window;
+import org.skyshard.plan.WindowCall;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Nullability;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.WindowFunction;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
+
+/** Plans aggregates and windows: in place if each group is in one unit, otherwise after an exchange. */
+final class GroupingPlanner {
+    /** The assumed number of partial states of one group that each worker sends. */
+    private static final int PARTIALS_PER_WORKER = 4;
+
+    private final Estimator estimator;
+    private final StageGraph stages;
+    private final Map<Scalar, Column> computed = new HashMap<>();
+
+    GroupingPlanner(Estimator estimator, StageGraph stages) {
+        this.estimator = estimator;
+        this.stages = stages;
+    }
+
+    Fragment planAggregate(Relation.Aggregate aggregate, List<Fragment> branches) {
+        List<Column> keys = aggregate.keys();
+        List<Scalar> operands = new ArrayList<>();
+        aggregate.calls().values().forEach(call -> addOperands(call, operands));
+        if (branches.stream().allMatch(Fragment::isSingle)) {
+            return aggregateInPlace(aggregate, stages.gather(branches).compute(operands, computed));
+        }
+        List<Fragment> inputs = StagePlanner.mapBranches(branches, branch -> branch.compute(operands, computed));
+        if (isLocal(aggregate.input(), inputs, keys)) {
+            return aggregateInPlace(aggregate, inputs.getFirst());
+        }
+        List<Column> stateColumns = new ArrayList<>(keys);
+        aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
+        List<Fragment> partials = StagePlanner.mapBranches(
+                inputs,
+                input -> Fragment.create(
+                        input.createParent().setAggregate(encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL)),
+                        stateColumns,
+                        input.distribution()));
+        Fragment merged = stages.colocate(
+                StagePlanner.mapBranches(
+                        partials, partial -> partial.isSingle() ? stages.materialize(partial) : partial),
+                keys,
+                estimateStateBytes(aggregate, stateColumns));
+        Aggregate.Builder message = encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL)
+                .clearKeyColumns()
+                .addAllKeyColumns(merged.getIndexes(keys));
+        return Fragment.create(
+                merged.createParent().setAggregate(message), aggregate.getColumns(), merged.distribution());
+    }
+
+    Fragment planWindow(Relation.Window window, List<Fragment> branches) {
+        Fragment colocated = isLocal(window.input(), branches, window.partition())
+                ? branches.getFirst()
+                : stages.colocate(branches, window.partition(), estimator.estimateBytes(window.input()));
+        List<Scalar> operands = new ArrayList<>();
+        for (WindowFunction call : window.calls().values()) {
+            operands.addAll(call.arguments());
+            if (call.aggregation() != null) {
+                addOperands(call.aggregation(), operands);
+            }
+        }
+        Fragment input = colocated.compute(operands, computed);
+        Window.Builder message = Window.newBuilder()
+                .addAllPartitionColumns(input.getIndexes(window.partition()))
+                .addAllOrderKeys(input.encodeOrder(window.order()));
+        for (WindowFunction call : window.calls().values()) {
+            WindowCall.Builder encoded = call.template().toBuilder();
+            call.arguments().forEach(argument -> encoded.addArgumentColumns(input.getIndex(argument, computed)));
+            if (call.aggregation() != null) {
+                encoded.setAggregate(encodeCall(call.aggregation(), input));
+            }
+            message.addCalls(encoded);
+        }
+        findClusteredKey(window.input(), input, window.partition())
+                .ifPresent(key -> message.setClusteredColumn(input.getIndex(key)));
+        return Fragment.create(
+                input.createParent().setWindow(message),
+                Relations.concatenate(input.columns(), window.calls().keySet()),
+                input.distribution());
+    }
+
+    private Fragment aggregateInPlace(Relation.Aggregate aggregate, Fragment input) {
+        Aggregate.Builder message = encodeAggregate(aggregate, input, Aggregate.Mode.COMPLETE);
+        findClusteredKey(aggregate.input(), input, aggregate.keys())
+                .ifPresent(key -> message.setClusteredColumn(input.getIndex(key)));
+        return Fragment.create(
+                input.createParent().setAggregate(message),
+                aggregate.getColumns(),
+                input.distribution().project(Relations.createIdentity(aggregate.keys())));
+    }
+
+    /** Returns true if all rows with equal keys are in one unit of one branch. */
+    private static boolean isLocal(Relation input, List<Fragment> branches, List<Column> keys) {
+        return branches.size() == 1
+                && switch (branches.getFirst().distribution()) {
+                    case Distribution.Single _ -> true;
+                    case Distribution.Partitioned(var _, var hashKeys) ->
+                        !hashKeys.isEmpty() && keys.containsAll(hashKeys);
+                    case Distribution.Chunked chunked ->
+                        findParentKey(input, chunked, keys).isPresent();
+                };
+    }
+
+    private static Optional<Column> findParentKey(Relation input, Distribution.Chunked chunked, List<Column> keys) {
+        return keys.stream()
+                .filter(key -> chunked.isParentId(key) && Nullability.isNeverNull(input, key))
+                .findFirst();
+    }
+
+    private static Optional<Column> findClusteredKey(Relation input, Fragment fragment, List<Column> keys) {
+        return fragment.distribution() instanceof Distribution.Chunked chunked && chunked.clustered()
+                ? findParentKey(input, chunked, keys)
+                : Optional.empty();
+    }
+
+    private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {
+        double inputRows = estimator.estimateRows(aggregate.input());
+        double partialRows =
+                Math.min(inputRows, estimator.estimateRows(aggregate) * stages.getWorkerCount() * PARTIALS_PER_WORKER);
+        double bytes = partialRows * Estimator.estimateRowBytes(stateColumns);
+        for (Aggregation call : aggregate.calls().values()) {
+            if (call.distinct() || (call.isPercentile() && call.arguments().size() == 1)) {
+                List<Scalar> values = Relations.concatenate(aggregate.keys(), call.arguments());
+                bytes += Long.BYTES
+                        * (call.distinct() ? estimator.estimateGroups(aggregate.input(), values) : inputRows);
+            }
+        }
+        return bytes;
+    }
+
+    private static void addOperands(Aggregation call, List<Scalar> operands) {
+        operands.addAll(call.arguments());
+        if (!call.filter().equals(Constant.TRUE)) {
+            operands.add(call.filter());
+        }
+    }
+
+    private Aggregate.Builder encodeAggregate(Relation.Aggregate aggregate, Fragment input, Aggregate.Mode mode) {
+        Aggregate.Builder message =
+                Aggregate.newBuilder().setMode(mode).addAllKeyColumns(input.getIndexes(aggregate.keys()));
+        aggregate.calls().values().forEach(call -> message.addCalls(encodeCall(call, input)));
+        return message;
+    }
+
+    private AggregateCall encodeCall(Aggregation call, Fragment input) {
+        AggregateCall.Builder message = AggregateCall.newBuilder()
+                .setFunction(call.function())
+                .setResultType(Types.toPlanType(call.type()))
+                .setDistinct(call.distinct())
+                .setFraction(call.fraction())
+                .setDescending(call.descending());
+        for (Scalar argument : call.arguments()) {
+            message.addArgumentColumns(input.getIndex(argument, computed))
+                    .addArgumentTypes(Types.toPlanType(argument.type()));
+        }
+        if (!call.filter().equals(Constant.TRUE)) {
+            message.setFilterColumn(input.getIndex(call.filter(), computed));
+        }
+        return message.build();
+    }
+}

@@ -1,0 +1,130 @@
+package org.skyshard.planner.physical;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Join;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.NeighborJoin;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.planner.logical.DistanceCondition;
+import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.Nullability;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ExpressionCodec;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/** A join and the branches of its inputs. The left input probes, and the right input is the build side. */
+record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> left, List<Fragment> right) {
+    JoinInputs(Relation.Join join, List<Fragment> left, List<Fragment> right) {
+        this(join, JoinCondition.analyze(join), left, right);
+    }
+
+    /** Valid for INNER and FULL joins. */
+    JoinInputs swap() {
+        return new JoinInputs(new Relation.Join(join.type(), join.right(), join.left(), join.condition()), right, left);
+    }
+
+    boolean isInner() {
+        return join.type() == JoinType.INNER;
+    }
+
+    /** Returns the distribution of an input that is one chunked branch, else null. */
+    static Distribution.@Nullable Chunked findChunked(List<Fragment> branches) {
+        return branches.size() == 1 && branches.getFirst().distribution() instanceof Distribution.Chunked chunked
+                ? chunked
+                : null;
+    }
+
+    /** Joins on the keys, in their order, or with nested loops if there is none. */
+    Fragment createHashJoin(
+            Fragment probe,
+            Fragment build,
+            List<JoinCondition.Key> keys,
+            boolean parentKey,
+            Distribution distribution) {
+        Map<Scalar, Column> computed = new HashMap<>();
+        Fragment leftInput =
+                probe.compute(keys.stream().map(JoinCondition.Key::left).toList(), computed);
+        Fragment rightInput =
+                build.compute(keys.stream().map(JoinCondition.Key::right).toList(), computed);
+        Join.Builder message = Join.newBuilder().setType(join.type()).setParentKey(parentKey);
+        List<Scalar> residual = new ArrayList<>(condition.conjuncts());
+        for (JoinCondition.Key key : keys) {
+            message.addLeftKeys(leftInput.getIndex(key.left(), computed))
+                    .addRightKeys(rightInput.getIndex(key.right(), computed))
+                    .addNullsEqual(matchesNulls(key));
+            residual.remove(key.conjunct());
+        }
+        if (!residual.isEmpty()) {
+            message.setCondition(encodeCondition(residual, leftInput, rightInput));
+        }
+        return createFragment(leftInput.createParent().setJoin(message), leftInput, rightInput, distribution);
+    }
+
+    /** Joins on the distance condition; {@code extraConjuncts} may reference columns that the fragments added. */
+    Fragment createNeighborJoin(
+            Fragment probe, Fragment build, List<Scalar> extraConjuncts, Distribution distribution) {
+        DistanceCondition distance = Objects.requireNonNull(condition.distance());
+        Map<Scalar, Column> leftComputed = new HashMap<>();
+        Map<Scalar, Column> rightComputed = new HashMap<>();
+        Fragment leftInput =
+                probe.compute(List.of(distance.first().ra(), distance.first().dec()), leftComputed);
+        Fragment rightInput =
+                build.compute(List.of(distance.second().ra(), distance.second().dec()), rightComputed);
+        boolean usesRadius = hasLeftRadius();
+        Scalar radius = usesRadius ? distance.radius() : Constant.of(condition.getMaximumRadius(join));
+        NeighborJoin.Builder message = NeighborJoin.newBuilder()
+                .setType(join.type())
+                .setLeftRa(leftInput.getIndex(distance.first().ra(), leftComputed))
+                .setLeftDec(leftInput.getIndex(distance.first().dec(), leftComputed))
+                .setRightRa(rightInput.getIndex(distance.second().ra(), rightComputed))
+                .setRightDec(rightInput.getIndex(distance.second().dec(), rightComputed))
+                .setRadius(ExpressionCodec.encode(radius, leftInput.columns()))
+                .setInclusive(distance.inclusive() || !usesRadius);
+        List<Scalar> residual = Relations.concatenate(extraConjuncts, condition.conjuncts());
+        if (usesRadius && distance.exact()) {
+            residual.remove(condition.distanceConjunct());
+        }
+        if (!residual.isEmpty()) {
+            message.setCondition(encodeCondition(residual, leftInput, rightInput));
+        }
+        return createFragment(leftInput.createParent().setNeighborJoin(message), leftInput, rightInput, distribution);
+    }
+
+    /** Returns true if the distance condition's radius is a constant or depends only on the left input. */
+    boolean hasLeftRadius() {
+        DistanceCondition distance = condition.distance();
+        return distance != null
+                && Scalars.referencesOnly(distance.radius(), join.left().getColumns());
+    }
+
+    /** Returns true if the key can pair two NULLs. */
+    boolean matchesNulls(JoinCondition.Key key) {
+        return key.nullsEqual()
+                && !Nullability.isNeverNull(join.left(), key.left())
+                && !Nullability.isNeverNull(join.right(), key.right());
+    }
+
+    private static Expression encodeCondition(List<Scalar> conjuncts, Fragment leftInput, Fragment rightInput) {
+        return ExpressionCodec.encode(
+                Scalars.conjoin(conjuncts), Relations.concatenate(leftInput.columns(), rightInput.columns()));
+    }
+
+    private Fragment createFragment(
+            PlanNode.Builder node, Fragment leftInput, Fragment rightInput, Distribution distribution) {
+        List<Column> rightColumns = Relation.Join.outputsRight(join.type()) ? rightInput.columns() : List.of();
+        return Fragment.create(
+                node.addInputs(rightInput.node()),
+                Relations.concatenate(leftInput.columns(), rightColumns),
+                distribution);
+    }
+}

@@ -1,0 +1,151 @@
+package org.skyshard.planner.physical;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageInput;
+import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.UnionAll;
+import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.logical.Ordering;
+import org.skyshard.planner.scalar.Column;
+
+/**
+ * The completed stages of a plan, and the exchanges that add to them. A relation is planned as a list of branches:
+ * fragments with the same columns, whose union is its rows.
+ */
+final class StageGraph {
+    private static final int MAXIMUM_PARTITIONS = 512;
+    private static final StageOutput GATHER =
+            StageOutput.newBuilder().setPartitionCount(1).build();
+
+    private final List<Stage> stages = new ArrayList<>();
+    private final PlannerOptions options;
+    private final int workerCount;
+
+    StageGraph(PlannerOptions options, int workerCount) {
+        this.options = options;
+        this.workerCount = Math.max(1, workerCount);
+    }
+
+    PlannerOptions getOptions() {
+        return options;
+    }
+
+    int getWorkerCount() {
+        return workerCount;
+    }
+
+    /** Completes the plan with the fragment as its last stage. */
+    QueryPlan.Builder finish(Fragment result) {
+        return QueryPlan.newBuilder()
+                .setFormatVersion(PlanTypes.FORMAT_VERSION)
+                .addAllStages(stages)
+                .addStages(createStage(result, GATHER));
+    }
+
+    /** Returns one fragment with all rows, in one unit. */
+    Fragment gather(List<Fragment> branches) {
+        Distribution.Single distribution = Distribution.UNPLACED;
+        List<Fragment> inputs = new ArrayList<>();
+        for (Fragment branch : branches) {
+            Distribution.Single merged =
+                    branch.distribution() instanceof Distribution.Single single ? distribution.merge(single) : null;
+            inputs.add(merged == null ? materialize(branch) : branch);
+            distribution = merged == null ? distribution : merged;
+        }
+        return unite(inputs, distribution);
+    }
+
+    /** Ends the fragment's stage, and returns a fragment that reads all of its output. */
+    Fragment materialize(Fragment fragment) {
+        boolean isMaterialized = fragment.isSingle() && fragment.node().hasStageInput();
+        return isMaterialized ? fragment : exchange(fragment, GATHER, Distribution.UNPLACED);
+    }
+
+    /** Returns one fragment in which rows with equal keys are in the same unit, using one unit if the data is small. */
+    Fragment colocate(List<Fragment> branches, List<Column> keys, double bytes) {
+        return keys.isEmpty() || bytes <= options.gatherBytes()
+                ? gather(branches)
+                : partitionByHash(branches, keys, choosePartitionCount(bytes));
+    }
+
+    Fragment partitionByHash(List<Fragment> branches, List<Column> keys, int partitionCount) {
+        StageOutput output = StageOutput.newBuilder()
+                .setKind(StageOutput.Kind.HASH)
+                .setPartitionCount(partitionCount)
+                .addAllKeyColumns(branches.getFirst().getIndexes(keys))
+                .build();
+        return partition(branches, output, keys);
+    }
+
+    /** {@code sample} has the sort keys as its columns. */
+    Fragment partitionByRange(List<Fragment> branches, List<Ordering> order, Fragment sample, int partitionCount) {
+        StageOutput output = StageOutput.newBuilder()
+                .setKind(StageOutput.Kind.RANGE)
+                .setPartitionCount(partitionCount)
+                .addAllSortKeys(branches.getFirst().encodeOrder(order))
+                .setSampleStage(materialize(sample).node().getStageInput().getStage())
+                .build();
+        return partition(branches, output, List.of());
+    }
+
+    /** Returns enough partitions to bound their size, and to use up to 16 workers even for a small exchange. */
+    int choosePartitionCount(double bytes) {
+        double count =
+                Math.max(Math.ceil(bytes / Math.max(1, options.partitionBytes())), Math.min(2 * workerCount, 16));
+        return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, Math.max(64, 8 * workerCount)));
+    }
+
+    private Fragment partition(List<Fragment> branches, StageOutput output, List<Column> hashKeys) {
+        Distribution distribution = new Distribution.Partitioned(output.getPartitionCount(), hashKeys);
+        return unite(
+                branches.stream()
+                        .map(branch -> exchange(branch, output, distribution))
+                        .toList(),
+                distribution);
+    }
+
+    private static Fragment unite(List<Fragment> inputs, Distribution distribution) {
+        if (inputs.size() == 1) {
+            return inputs.getFirst();
+        }
+        PlanNode.Builder union = PlanNode.newBuilder().setUnionAll(UnionAll.getDefaultInstance());
+        inputs.forEach(input -> union.addInputs(input.node()));
+        return Fragment.create(union, inputs.getFirst().columns(), distribution);
+    }
+
+    /** Equal stages, which arise from repeated subqueries, are run once. */
+    private Fragment exchange(Fragment fragment, StageOutput output, Distribution distribution) {
+        Stage stage = createStage(fragment, output);
+        int stageId = stages.indexOf(stage);
+        if (stageId < 0) {
+            stageId = stages.size();
+            stages.add(stage);
+        }
+        PlanNode.Builder input =
+                PlanNode.newBuilder().setStageInput(StageInput.newBuilder().setStage(stageId));
+        return Fragment.create(input, fragment.columns(), distribution);
+    }
+
+    private static Stage createStage(Fragment fragment, StageOutput output) {
+        Stage.Builder stage = Stage.newBuilder().setRoot(fragment.node()).setOutput(output);
+        if (fragment.node().getLimit().getPartial()) {
+            stage.setRowLimit(fragment.node().getLimit().getLimit());
+        }
+        switch (fragment.distribution()) {
+            case Distribution.Single _ -> stage.setKind(Stage.Kind.SINGLE);
+            case Distribution.Partitioned partitioned ->
+                stage.setKind(Stage.Kind.PARTITIONS).setUnitCount(partitioned.count());
+            case Distribution.Chunked chunked ->
+                stage.setKind(Stage.Kind.CHUNKS)
+                        .setSliceTable(chunked.sliceTable())
+                        .addAllConstraints(
+                                chunked.constraints().stream().distinct().toList());
+        }
+        return stage.build();
+    }
+}

@@ -1,0 +1,173 @@
+package org.skyshard.planner.physical;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.Expand;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Project;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Values;
+import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ExpressionCodec;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/** Converts an optimized relation into stages, bottom-up. One instance plans one query. */
+public final class StagePlanner {
+    private final Estimator estimator;
+    private final StageGraph stages;
+    private final double overlapDegrees;
+    private final Map<Object, Fragment> sharedFragments = new HashMap<>();
+
+    public StagePlanner(Estimator estimator, PlannerOptions options, int workerCount, double overlapDegrees) {
+        this.estimator = estimator;
+        this.stages = new StageGraph(options, workerCount);
+        this.overlapDegrees = overlapDegrees;
+    }
+
+    public QueryPlan createPlan(Relation root) {
+        // A plain LIMIT needs no final stage: the result is cut where it is collected.
+        if (root instanceof Relation.Sort(var input, var order, long limit, long offset)
+                && order.isEmpty()
+                && offset == 0) {
+            List<Fragment> branches = plan(input, Set.of());
+            if (branches.size() == 1 && branches.getFirst().distribution() instanceof Distribution.Chunked) {
+                return stages.finish(SortPlanner.limitPartially(branches.getFirst(), limit))
+                        .setResultLimit(limit)
+                        .build();
+            }
+            return stages.finish(new SortPlanner(estimator, stages).planSort((Relation.Sort) root, branches))
+                    .build();
+        }
+        List<Fragment> branches = plan(root, Set.of());
+        Fragment result = branches.size() == 1
+                ? branches.getFirst()
+                : stages.colocate(branches, root.getColumns(), estimator.estimateBytes(root));
+        return stages.finish(result).build();
+    }
+
+    /**
+     * Returns the relation's branches, each with the relation's columns in order.
+     *
+     * @param groupingKeys the columns by which a later operator groups, which a neighbor join tries to keep chunk-local
+     */
+    List<Fragment> plan(Relation relation, Set<Column> groupingKeys) {
+        List<Column> columns = relation.getColumns();
+        return mapBranches(planOperator(relation, groupingKeys), branch -> branch.select(columns));
+    }
+
+    static List<Fragment> mapBranches(List<Fragment> branches, UnaryOperator<Fragment> transform) {
+        List<Fragment> mapped = new ArrayList<>(branches.size());
+        for (Fragment branch : branches) {
+            mapped.add(transform.apply(branch));
+        }
+        return mapped;
+    }
+
+    private List<Fragment> planOperator(Relation relation, Set<Column> groupingKeys) {
+        return switch (relation) {
+            case Relation.Scan scan -> List.of(planScan(scan));
+            case Relation.Values values -> List.of(planValues(values));
+            case Relation.Filter(var input, var condition) ->
+                mapBranches(plan(input, groupingKeys), branch -> branch.filter(condition));
+            case Relation.Project(var input, var assignments) -> {
+                Set<Column> inputKeys = new HashSet<>();
+                groupingKeys.forEach(key -> Scalars.collectColumns(assignments.getOrDefault(key, key), inputKeys));
+                yield mapBranches(plan(input, inputKeys), branch -> branch.project(assignments));
+            }
+            case Relation.Expand expand ->
+                mapBranches(plan(expand.input(), Set.of()), branch -> planExpand(expand, branch));
+            case Relation.Aggregate aggregate ->
+                List.of(new GroupingPlanner(estimator, stages)
+                        .planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys()))));
+            case Relation.Window window ->
+                List.of(new GroupingPlanner(estimator, stages)
+                        .planWindow(window, plan(window.input(), new HashSet<>(window.partition()))));
+            case Relation.Sort sort ->
+                List.of(new SortPlanner(estimator, stages).planSort(sort, plan(sort.input(), Set.of())));
+            case Relation.Join join -> planJoin(join, groupingKeys);
+            case Relation.Union union -> {
+                List<Fragment> branches = new ArrayList<>();
+                union.inputs().forEach(input -> branches.addAll(plan(input, groupingKeys)));
+                yield branches;
+            }
+            case Relation.Shared(var input, var key) -> {
+                Fragment fragment = sharedFragments.get(key);
+                if (fragment == null) {
+                    fragment = stages.materialize(stages.gather(plan(input, Set.of())));
+                    sharedFragments.put(key, fragment);
+                }
+                yield List.of(fragment);
+            }
+        };
+    }
+
+    private List<Fragment> planJoin(Relation.Join join, Set<Column> groupingKeys) {
+        Set<Column> inputKeys = new HashSet<>(groupingKeys);
+        JoinCondition.analyze(join).keys().forEach(key -> Scalars.collectColumns(key.conjunct(), inputKeys));
+        JoinInputs inputs = new JoinInputs(join, plan(join.left(), inputKeys), plan(join.right(), inputKeys));
+        return new JoinPlanner(estimator, stages, overlapDegrees).planJoin(inputs, groupingKeys);
+    }
+
+    private static Fragment planScan(Relation.Scan scan) {
+        TableSchema table = scan.table();
+        Scan.Builder message = Scan.newBuilder()
+                .setTable(table.name())
+                .addAllColumns(scan.indexes().values());
+        Distribution distribution = switch (table.kind()) {
+            case REPLICATED -> {
+                message.setSource(Scan.Source.REPLICATED);
+                yield new Distribution.Single(true, false);
+            }
+            case ATTACHED -> {
+                message.setSource(Scan.Source.ATTACHED);
+                yield new Distribution.Single(false, true);
+            }
+            case PARTITIONED, CHILD -> {
+                Object identity = new Object();
+                Map<Column, Distribution.StoredColumn> sources = new HashMap<>();
+                scan.indexes()
+                        .forEach((column, index) ->
+                                sources.put(column, new Distribution.StoredColumn(identity, table, index, true, 0)));
+                yield new Distribution.Chunked(table.getSliceTable(), sources, true, List.of());
+            }
+        };
+        return Fragment.create(PlanNode.newBuilder().setScan(message), scan.getColumns(), distribution);
+    }
+
+    private static Fragment planValues(Relation.Values values) {
+        Values.Builder message = Values.newBuilder();
+        for (List<Constant> row : values.rows()) {
+            message.addRows(Values.Row.newBuilder()
+                    .addAllValues(
+                            row.stream().map(ExpressionCodec::encodeLiteral).toList()));
+        }
+        return Fragment.create(PlanNode.newBuilder().setValues(message), values.columns(), Distribution.UNPLACED);
+    }
+
+    private static Fragment planExpand(Relation.Expand expand, Fragment input) {
+        Expand.Builder message = Expand.newBuilder();
+        for (Map<Column, Scalar> projection : expand.projections()) {
+            message.addProjections(Project.newBuilder()
+                    .addAllExpressions(projection.values().stream()
+                            .map(value -> ExpressionCodec.encode(value, input.columns()))
+                            .toList()));
+        }
+        return Fragment.create(
+                input.createParent().setExpand(message),
+                expand.getColumns(),
+                input.distribution().project(Map.of()));
+    }
+}

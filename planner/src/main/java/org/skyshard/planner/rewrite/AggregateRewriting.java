@@ -1,0 +1,157 @@
+package org.skyshard.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.JoinType;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
+
+/** Rewrites the aggregates whose state would not fit one node, and answers plain counts from table statistics. */
+final class AggregateRewriting {
+    /** The factor by which one histogram pass reduces the values that a percentile retains. */
+    static final double REFINEMENT_FACTOR = 5_000;
+
+    private final Estimator estimator;
+    private final PlannerOptions options;
+
+    AggregateRewriting(Estimator estimator, PlannerOptions options) {
+        this.estimator = estimator;
+        this.options = options;
+    }
+
+    Relation rewrite(Relation.Aggregate aggregate) {
+        Relation counts = countFromStatistics(aggregate);
+        if (counts != null) {
+            return counts;
+        }
+        Relation input = aggregate.input();
+        if (aggregate.calls().values().stream().noneMatch(call -> call.distinct() || call.isPercentile())
+                || aggregate.keys().stream().anyMatch(key -> ChunkLocality.isLocalParentId(input, key))) {
+            return aggregate;
+        }
+        // The calls by the arguments that need an inner GROUP BY; the other calls under the empty list.
+        Map<List<Scalar>, Map<Column, Aggregation>> callsByArguments = new LinkedHashMap<>();
+        aggregate
+                .calls()
+                .forEach((column, call) -> callsByArguments
+                        .computeIfAbsent(
+                                hasLargeDistinctState(aggregate, call) ? call.arguments() : List.of(),
+                                _ -> new LinkedHashMap<>())
+                        .put(column, call));
+        Relation source = callsByArguments.size() > 1 ? Determinism.makeRepeatable(input) : input;
+        List<Relation> parts = new ArrayList<>();
+        callsByArguments.forEach((arguments, calls) -> parts.add(refinePercentiles(
+                arguments.isEmpty()
+                        ? new Relation.Aggregate(source, aggregate.keys(), calls)
+                        : aggregateDistinct(source, aggregate.keys(), arguments, calls))));
+        // Every part has every group, so inner joins lose nothing.
+        Relation result = parts.getFirst();
+        for (Relation part : parts.subList(1, parts.size())) {
+            result = joinOnKeys(result, part, aggregate.keys());
+        }
+        return result;
+    }
+
+    private boolean hasLargeDistinctState(Relation.Aggregate aggregate, Aggregation call) {
+        double valueCount =
+                estimator.estimateGroups(aggregate.input(), Relations.concatenate(aggregate.keys(), call.arguments()));
+        return call.distinct() && valueCount * 4 * Long.BYTES > options.gatherBytes();
+    }
+
+    private static Relation.Aggregate aggregateDistinct(
+            Relation input, List<Column> keys, List<Scalar> arguments, Map<Column, Aggregation> calls) {
+        Map<Column, Scalar> assignments = new LinkedHashMap<>();
+        arguments.forEach(argument -> assignments.put(new Column(argument.type()), argument));
+        Map<Column, Aggregation> filters = new LinkedHashMap<>();
+        Map<Column, Aggregation> outerCalls = Relations.mapValues(calls, call -> {
+            Scalar filter = call.filter();
+            if (!filter.equals(Constant.TRUE)) {
+                Column anyPassed = new Column(ValueType.BOOLEAN);
+                filters.put(anyPassed, Aggregation.of(AggregateFunction.BOOL_OR, ValueType.BOOLEAN, filter));
+                filter = anyPassed;
+            }
+            return new Aggregation(
+                    call.function(),
+                    call.type(),
+                    List.copyOf(assignments.keySet()),
+                    false,
+                    filter,
+                    call.fraction(),
+                    call.descending());
+        });
+        Relation values = new Relation.Aggregate(
+                Relations.extend(input, assignments), Relations.concatenate(keys, assignments.keySet()), filters);
+        return new Relation.Aggregate(values, keys, outerCalls);
+    }
+
+    /** Precedes the aggregate by histogram passes, each of which narrows the bounds that enclose each percentile. */
+    private Relation refinePercentiles(Relation.Aggregate aggregate) {
+        Map<Column, Aggregation> percentiles = new LinkedHashMap<>(aggregate.calls());
+        percentiles
+                .values()
+                .removeIf(call -> !call.isPercentile()
+                        || call.distinct()
+                        || !Types.isNumeric(call.arguments().getFirst().type()));
+        double retainedRows = estimator.estimateRows(aggregate.input()) / estimator.estimateRows(aggregate);
+        if (percentiles.isEmpty() || retainedRows <= options.percentileRows()) {
+            return aggregate;
+        }
+        Relation source = Determinism.makeRepeatable(aggregate.input());
+        Relation input = source;
+        for (; retainedRows > options.percentileRows(); retainedRows /= REFINEMENT_FACTOR) {
+            Map<Column, Aggregation> bounds = new LinkedHashMap<>();
+            percentiles.replaceAll((_, call) -> {
+                List<Scalar> arguments = new ArrayList<>(call.arguments().subList(0, 1));
+                for (AggregateFunction bound :
+                        List.of(AggregateFunction.PERCENTILE_LOWER_BOUND, AggregateFunction.PERCENTILE_UPPER_BOUND)) {
+                    Column column = new Column(ValueType.DOUBLE);
+                    bounds.put(column, call.withFunction(bound, ValueType.DOUBLE, call.arguments()));
+                    arguments.add(column);
+                }
+                return call.withFunction(call.function(), call.type(), arguments);
+            });
+            input = joinOnKeys(source, new Relation.Aggregate(input, aggregate.keys(), bounds), aggregate.keys());
+        }
+        Map<Column, Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
+        calls.putAll(percentiles);
+        return new Relation.Aggregate(input, aggregate.keys(), calls);
+    }
+
+    private static Relation joinOnKeys(Relation left, Relation right, List<Column> keys) {
+        Map<Column, Column> copies = Relations.createCopies(keys);
+        return Relations.join(JoinType.INNER, left, Relations.rename(right, copies), Relations.matchCopies(copies));
+    }
+
+    private static @Nullable Relation countFromStatistics(Relation.Aggregate aggregate) {
+        Relation source = aggregate.input();
+        while (source instanceof Relation.Project project) {
+            source = project.input();
+        }
+        if (!aggregate.keys().isEmpty() || !(source instanceof Relation.Scan scan)) {
+            return null;
+        }
+        for (Aggregation call : aggregate.calls().values()) {
+            if (!call.equals(Aggregation.COUNT_ROWS)) {
+                return null;
+            }
+        }
+        List<Constant> row = Collections.nCopies(
+                aggregate.calls().size(), Constant.of(scan.table().rowCount()));
+        return new Relation.Values(aggregate.getColumns(), List.of(row));
+    }
+}

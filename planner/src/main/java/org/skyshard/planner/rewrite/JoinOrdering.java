@@ -1,0 +1,112 @@
+package org.skyshard.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.skyshard.plan.JoinType;
+import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/**
+ * Orders each tree of three or more inner-joined relations greedily: it repeatedly joins the pair that moves the least
+ * data between nodes and, among those, has the smallest result. The stage planner chooses each join's build side.
+ */
+final class JoinOrdering {
+    /** Above this number of relations, the written order is kept. */
+    private static final int MAXIMUM_RELATIONS = 16;
+
+    /** How a pair is joined, best first. */
+    private enum Locality {
+        /** Must precede other joins, because only an unjoined table can be read with its overlap. */
+        OVERLAP,
+        NO_SHUFFLE,
+        SHUFFLE,
+        PRODUCT
+    }
+
+    private record Candidate(Relation.Join join, Locality locality, double rowCount) {}
+
+    private final Estimator estimator;
+    private final PlannerOptions options;
+    private final double overlapDegrees;
+
+    JoinOrdering(Estimator estimator, PlannerOptions options, double overlapDegrees) {
+        this.overlapDegrees = overlapDegrees;
+        this.estimator = estimator;
+        this.options = options;
+    }
+
+    Relation rewrite(Relation relation) {
+        List<Relation> components = new ArrayList<>();
+        List<Scalar> conjuncts = new ArrayList<>();
+        flatten(relation, components, conjuncts);
+        if (components.size() < 3 || components.size() > MAXIMUM_RELATIONS) {
+            return Relations.mapInputs(relation, this::rewrite);
+        }
+        components.replaceAll(this::rewrite);
+        while (components.size() > 1) {
+            Relation.Join join = chooseJoin(components, conjuncts);
+            conjuncts.removeAll(Scalars.getConjuncts(join.condition()));
+            components.replaceAll(component -> component == join.left() ? join : component);
+            components.removeIf(component -> component == join.right());
+        }
+        return components.getFirst();
+    }
+
+    private static void flatten(Relation relation, List<Relation> components, List<Scalar> conjuncts) {
+        if (relation instanceof Relation.Join join && join.type() == JoinType.INNER) {
+            flatten(join.left(), components, conjuncts);
+            flatten(join.right(), components, conjuncts);
+            conjuncts.addAll(Scalars.getConjuncts(join.condition()));
+        } else {
+            components.add(relation);
+        }
+    }
+
+    private Relation.Join chooseJoin(List<Relation> components, List<Scalar> conjuncts) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (int first = 0; first < components.size(); first++) {
+            for (Relation right : components.subList(first + 1, components.size())) {
+                Relation left = components.get(first);
+                Set<Column> columns = new HashSet<>(Relations.concatenate(left.getColumns(), right.getColumns()));
+                List<Scalar> condition = conjuncts.stream()
+                        .filter(conjunct -> Scalars.referencesOnly(conjunct, columns))
+                        .toList();
+                Relation.Join join = new Relation.Join(JoinType.INNER, left, right, Scalars.conjoin(condition));
+                candidates.add(new Candidate(join, classify(join), estimator.estimateRows(join)));
+            }
+        }
+        return Collections.min(
+                        candidates, Comparator.comparing(Candidate::locality).thenComparingDouble(Candidate::rowCount))
+                .join();
+    }
+
+    private Locality classify(Relation.Join join) {
+        JoinCondition condition = JoinCondition.analyze(join);
+        if (ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)) {
+            return Locality.OVERLAP;
+        }
+        if (condition.distance() == null && condition.keys().isEmpty()) {
+            return Locality.PRODUCT;
+        }
+        return ChunkLocality.isParentKeyJoin(join, condition)
+                        || isBroadcastable(join.left())
+                        || isBroadcastable(join.right())
+                ? Locality.NO_SHUFFLE
+                : Locality.SHUFFLE;
+    }
+
+    private boolean isBroadcastable(Relation relation) {
+        return !ChunkLocality.scansChunks(relation) || estimator.estimateBytes(relation) <= options.broadcastBytes();
+    }
+}

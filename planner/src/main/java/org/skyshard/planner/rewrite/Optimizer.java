@@ -1,0 +1,50 @@
+package org.skyshard.planner.rewrite;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+
+/** Applies the rewrites in a fixed order. */
+public final class Optimizer {
+    private final Estimator estimator;
+    private final PlannerOptions options;
+    private final double overlapDegrees;
+    private boolean addedOperators;
+
+    public Optimizer(Estimator estimator, PlannerOptions options, double overlapDegrees) {
+        this.estimator = estimator;
+        this.options = options;
+        this.overlapDegrees = overlapDegrees;
+    }
+
+    /** Returns an equivalent relation with exactly these columns, in order. */
+    public Relation optimize(Relation root, List<Column> columns) {
+        Set<Column> required = new HashSet<>(columns);
+        Relation relation = PredicatePushdown.rewrite(Determinism.inlineUnshared(root));
+        relation = new JoinOrdering(estimator, options, overlapDegrees).rewrite(relation);
+        relation = ColumnPruning.prune(NullKeySplitting.rewrite(relation), required);
+        Relation reduced = reduceExchanges(relation);
+        return Relations.select(addedOperators ? ColumnPruning.prune(reduced, required) : relation, columns);
+    }
+
+    /** Applies the rewrites that depend on the sizes after column pruning, bottom-up. */
+    private Relation reduceExchanges(Relation original) {
+        Relation relation = Relations.mapInputs(original, this::reduceExchanges);
+        Relation rewritten = switch (relation) {
+            case Relation.Aggregate aggregate -> new AggregateRewriting(estimator, options).rewrite(aggregate);
+            case Relation.Join join -> new JoinReduction(estimator, options, overlapDegrees).rewrite(join);
+            default -> relation;
+        };
+        if (rewritten != relation) {
+            addedOperators = true;
+            Relations.checkSize(rewritten);
+        }
+        return rewritten;
+    }
+}

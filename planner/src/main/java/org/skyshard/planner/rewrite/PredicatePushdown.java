@@ -1,0 +1,123 @@
+package org.skyshard.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.JoinType;
+import org.skyshard.planner.logical.ColumnOrigin;
+import org.skyshard.planner.logical.Nullability;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+
+/** Moves each conjunct of a filter or join condition to the lowest operator that can evaluate it. */
+final class PredicatePushdown {
+    private PredicatePushdown() {}
+
+    static Relation rewrite(Relation relation) {
+        return push(relation, List.of());
+    }
+
+    /** Returns the relation filtered by the conjuncts, which stay behind the relation's own conditions. */
+    private static Relation push(Relation relation, List<Scalar> conjuncts) {
+        if (conjuncts.contains(Constant.FALSE) || conjuncts.contains(Constant.UNKNOWN)) {
+            return Relations.createEmpty(relation.getColumns());
+        }
+        return switch (relation) {
+            case Relation.Filter(var input, var condition) ->
+                push(input, Relations.concatenate(Scalars.getConjuncts(condition), conjuncts));
+            case Relation.Project(var input, var assignments) -> {
+                Scalar condition = Simplifier.simplify(Scalars.substitute(Scalars.conjoin(conjuncts), assignments));
+                yield new Relation.Project(push(input, Scalars.getConjuncts(condition)), assignments);
+            }
+            case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
+            case Relation.Join join -> pushIntoJoin(join, conjuncts);
+            case Relation.Aggregate aggregate
+            when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
+            case Relation.Window window -> pushOnKeys(window, window.partition(), conjuncts);
+            default -> filter(Relations.mapInputs(relation, PredicatePushdown::rewrite), conjuncts);
+        };
+    }
+
+    private static Relation pushOnKeys(Relation relation, List<Column> keys, List<Scalar> conjuncts) {
+        List<Scalar> remaining = new ArrayList<>(conjuncts);
+        List<Scalar> pushed = removeOver(remaining, keys);
+        return filter(Relations.mapInputs(relation, input -> push(input, pushed)), remaining);
+    }
+
+    private static Relation pushIntoJoin(Relation.Join join, List<Scalar> conjuncts) {
+        Set<Column> leftColumns = new HashSet<>(join.left().getColumns());
+        Set<Column> rightColumns = new HashSet<>(join.right().getColumns());
+        Scalar filter = Scalars.conjoin(conjuncts);
+        JoinType type = join.type();
+        if (type == JoinType.FULL && Nullability.rejectsNulls(filter, leftColumns)) {
+            type = JoinType.LEFT;
+        } else if (type == JoinType.FULL && Nullability.rejectsNulls(filter, rightColumns)) {
+            return pushIntoJoin(
+                    new Relation.Join(JoinType.LEFT, join.right(), join.left(), join.condition()), conjuncts);
+        }
+        if (type == JoinType.LEFT && Nullability.rejectsNulls(filter, rightColumns)) {
+            type = JoinType.INNER;
+        }
+        List<Scalar> above = new ArrayList<>(conjuncts);
+        List<Scalar> condition = new ArrayList<>(Scalars.getConjuncts(join.condition()));
+        List<Scalar> left = new ArrayList<>();
+        List<Scalar> right = new ArrayList<>();
+        if (type == JoinType.INNER) {
+            condition.addAll(above);
+            above.clear();
+        }
+        if (type == JoinType.INNER || type == JoinType.SEMI) {
+            left.addAll(removeOver(condition, leftColumns));
+            left.addAll(inferFilters(join.left(), condition));
+        }
+        if (type != JoinType.FULL) {
+            left.addAll(removeOver(above, leftColumns));
+            right.addAll(removeOver(condition, rightColumns));
+            right.addAll(inferFilters(join.right(), condition));
+        }
+        return filter(
+                Relations.join(type, push(join.left(), left), push(join.right(), right), Scalars.conjoin(condition)),
+                above);
+    }
+
+    /** Returns the useful conditions on one input that the join condition implies. */
+    private static List<Scalar> inferFilters(Relation input, List<Scalar> condition) {
+        List<Scalar> inferred = new ArrayList<>();
+        List<Column> columns = input.getColumns();
+        for (Scalar conjunct : condition) {
+            // Without NULL parent IDs, grouping by the parent ID is chunk-local.
+            Call equality = Scalars.matchCall(conjunct, Function.EQUAL);
+            for (Scalar operand : equality == null ? List.<Scalar>of() : equality.arguments()) {
+                ColumnOrigin origin =
+                        Scalars.referencesOnly(operand, columns) ? ColumnOrigin.find(input, operand) : null;
+                if (origin != null && origin.isParentId() && !Nullability.isNeverNull(input, operand)) {
+                    inferred.add(Scalars.createPredicate(Function.IS_NOT_NULL, Scalars.removeWideningCasts(operand)));
+                }
+            }
+        }
+        return inferred;
+    }
+
+    /** Removes and returns the conjuncts that reference only the columns. */
+    private static List<Scalar> removeOver(List<Scalar> conjuncts, Collection<Column> columns) {
+        List<Scalar> removed = new ArrayList<>();
+        conjuncts.removeIf(conjunct -> Scalars.referencesOnly(conjunct, columns) && removed.add(conjunct));
+        return removed;
+    }
+
+    private static Relation filter(Relation input, List<Scalar> conjuncts) {
+        return conjuncts.isEmpty()
+                ? input
+                : new Relation.Filter(input, Scalars.conjoin(new LinkedHashSet<>(conjuncts)));
+    }
+}

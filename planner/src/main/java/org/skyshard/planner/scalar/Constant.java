@@ -1,0 +1,42 @@
+package org.skyshard.planner.scalar;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.ValueType;
+
+/** A literal: a Boolean, a Long (integers and TIMESTAMP), a Double, a BigInteger (DECIMAL), a String, or null. */
+public record Constant(ValueType type, @Nullable Object value) implements Scalar {
+    public static final Constant TRUE = new Constant(ValueType.BOOLEAN, true);
+    public static final Constant FALSE = new Constant(ValueType.BOOLEAN, false);
+    public static final Constant UNKNOWN = createNull(ValueType.BOOLEAN);
+
+    public static Constant createNull(ValueType type) {
+        return new Constant(type, null);
+    }
+
+    public static Constant of(boolean value) {
+        return value ? TRUE : FALSE;
+    }
+
+    public static Constant of(long value) {
+        return new Constant(ValueType.BIGINT, value);
+    }
+
+    public static Constant of(double value) {
+        return new Constant(ValueType.DOUBLE, Double.isNaN(value) ? null : value);
+    }
+
+    public static Constant of(String value) {
+        return new Constant(ValueType.VARCHAR, value);
+    }
+
+    /** Returns the value of a numeric constant, or NaN for NULL and for any other expression. */
+    public static double getNumber(Scalar scalar) {
+        return scalar instanceof Constant constant && constant.value instanceof Number number
+                ? number.doubleValue()
+                : Double.NaN;
+    }
+
+    public boolean isNull() {
+        return value == null;
+    }
+}

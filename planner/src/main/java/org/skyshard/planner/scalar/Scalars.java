@@ -1,0 +1,165 @@
+package org.skyshard.planner.scalar;
+
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+
+/** Builds and traverses expressions. Nothing here checks types or simplifies. */
+public final class Scalars {
+    private Scalars() {}
+
+    public static Scalar cast(Scalar value, ValueType type) {
+        if (value.type() == type) {
+            return value;
+        }
+        if (value.type() == Types.NULL) {
+            return Constant.createNull(type);
+        }
+        if (value instanceof Constant(ValueType source, Number number) && Types.isWidening(source, type)) {
+            return switch (type) {
+                case DOUBLE -> Constant.of(number.doubleValue());
+                case DECIMAL -> new Constant(type, BigInteger.valueOf(number.longValue()));
+                default -> new Constant(type, number);
+            };
+        }
+        return Call.of(Function.CAST, type, value);
+    }
+
+    public static Scalar createPredicate(Function function, Scalar... arguments) {
+        return Call.of(function, ValueType.BOOLEAN, arguments);
+    }
+
+    /** Calls a function whose result has the type of its first argument. */
+    public static Scalar apply(Function function, Scalar... arguments) {
+        return Call.of(function, arguments[0].type(), arguments);
+    }
+
+    /** Returns a CASE of (condition, result, ..., default). */
+    public static Scalar createCase(Scalar... arguments) {
+        return Call.of(Function.CASE, arguments[1].type(), arguments);
+    }
+
+    public static Scalar createFailure(Scalar condition, String message, Scalar value) {
+        return Call.of(Function.FAIL_IF, value.type(), condition, Constant.of(message), value);
+    }
+
+    public static Scalar negate(Scalar condition) {
+        return createPredicate(Function.NOT, condition);
+    }
+
+    public static Scalar conjoin(Scalar... conditions) {
+        return conjoin(List.of(conditions));
+    }
+
+    public static Scalar conjoin(Collection<? extends Scalar> conditions) {
+        return combine(Function.AND, conditions);
+    }
+
+    public static Scalar disjoin(Scalar... conditions) {
+        return combine(Function.OR, List.of(conditions));
+    }
+
+    /** Returns the AND or OR of any number of conditions. */
+    public static Scalar combine(Function connective, Collection<? extends Scalar> conditions) {
+        return switch (conditions.size()) {
+            case 0 -> Constant.of(connective == Function.AND);
+            case 1 -> conditions.iterator().next();
+            default -> new Call(connective, ValueType.BOOLEAN, List.copyOf(conditions));
+        };
+    }
+
+    public static List<Scalar> getConjuncts(Scalar condition) {
+        if (condition instanceof Call call && call.function() == Function.AND) {
+            return call.arguments();
+        }
+        return condition.equals(Constant.TRUE) ? List.of() : List.of(condition);
+    }
+
+    /** Returns the expression if it is a call of the function. */
+    public static @Nullable Call matchCall(Scalar scalar, Function function) {
+        return scalar instanceof Call call && call.function() == function ? call : null;
+    }
+
+    public static Scalar removeWideningCasts(Scalar scalar) {
+        Call cast = matchCall(scalar, Function.CAST);
+        return cast != null && Types.isWidening(cast.getArgument(0).type(), cast.type())
+                ? removeWideningCasts(cast.getArgument(0))
+                : scalar;
+    }
+
+    /** Replaces the largest subexpressions that are keys of the map. */
+    public static Scalar substitute(Scalar scalar, Map<? extends Scalar, ? extends Scalar> replacements) {
+        Scalar replacement = replacements.get(scalar);
+        if (replacement != null) {
+            return replacement;
+        }
+        return scalar instanceof Call call ? call.mapArguments(argument -> substitute(argument, replacements)) : scalar;
+    }
+
+    public static void collectColumns(Scalar scalar, Collection<Column> columns) {
+        switch (scalar) {
+            case Column column -> columns.add(column);
+            case Constant _ -> {}
+            case Call call -> {
+                for (Scalar argument : call.arguments()) {
+                    collectColumns(argument, columns);
+                }
+            }
+        }
+    }
+
+    public static Set<Column> getColumns(Scalar scalar) {
+        Set<Column> columns = new LinkedHashSet<>();
+        collectColumns(scalar, columns);
+        return columns;
+    }
+
+    /** Returns true if the expression or any subexpression satisfies the predicate. */
+    public static boolean contains(Scalar scalar, Predicate<Scalar> predicate) {
+        if (predicate.test(scalar)) {
+            return true;
+        }
+        if (scalar instanceof Call call) {
+            for (Scalar argument : call.arguments()) {
+                if (contains(argument, predicate)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    public static boolean referencesAny(Scalar scalar, Collection<Column> columns) {
+        return contains(scalar, term -> term instanceof Column column && columns.contains(column));
+    }
+
+    public static boolean referencesOnly(Scalar scalar, Collection<Column> columns) {
+        return !contains(scalar, term -> term instanceof Column column && !columns.contains(column));
+    }
+
+    /** Returns true if the function's result is NULL whenever one of its arguments is. */
+    public static boolean isStrict(Function function) {
+        return switch (function) {
+            case AND,
+                    OR,
+                    IS_NULL,
+                    IS_NOT_NULL,
+                    IS_NOT_DISTINCT_FROM,
+                    IN,
+                    CASE,
+                    COALESCE,
+                    GREATEST,
+                    LEAST,
+                    RANDOM,
+                    FAIL_IF -> false;
+            default -> true;
+        };
+    }
+}

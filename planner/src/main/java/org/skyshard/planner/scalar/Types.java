@@ -1,0 +1,74 @@
+package org.skyshard.planner.scalar;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.ValueType;
+
+/** The rules for implicit conversions. */
+public final class Types {
+    /** The type of a NULL literal, which converts to any type. A plan represents it as INTEGER. */
+    public static final ValueType NULL = ValueType.UNRECOGNIZED;
+
+    private Types() {}
+
+    /** Returns true for the integer types, DECIMAL(38,0) included. */
+    public static boolean isInteger(ValueType type) {
+        return type == ValueType.SMALLINT
+                || type == ValueType.INTEGER
+                || type == ValueType.BIGINT
+                || type == ValueType.DECIMAL;
+    }
+
+    public static boolean isFloatingPoint(ValueType type) {
+        return type == ValueType.REAL || type == ValueType.DOUBLE;
+    }
+
+    public static boolean isNumeric(ValueType type) {
+        return isInteger(type) || isFloatingPoint(type);
+    }
+
+    public static ValueType toPlanType(ValueType type) {
+        return type == NULL ? ValueType.INTEGER : type;
+    }
+
+    public static String getName(ValueType type) {
+        return type == NULL ? "NULL" : type.name();
+    }
+
+    /** Returns the type to which both convert implicitly, or null if there is none. */
+    public static @Nullable ValueType findCommonType(ValueType first, ValueType second) {
+        if (first == second || second == NULL) {
+            return first;
+        }
+        if (first == NULL) {
+            return second;
+        }
+        if (isInteger(first) && isInteger(second)) {
+            return first.getNumber() > second.getNumber() ? first : second;
+        }
+        return isNumeric(first) && isNumeric(second) ? ValueType.DOUBLE : null;
+    }
+
+    /** Returns the type in which arithmetic on a numeric type is done. */
+    public static ValueType getArithmeticType(ValueType type) {
+        if (isFloatingPoint(type)) {
+            return ValueType.DOUBLE;
+        }
+        return type == ValueType.DECIMAL ? type : ValueType.BIGINT;
+    }
+
+    /** Returns true for a numeric conversion that cannot fail and preserves order. */
+    public static boolean isWidening(ValueType source, ValueType target) {
+        return isNumeric(source) && findCommonType(source, target) == target;
+    }
+
+    /** Returns the approximate size of one value, for cost estimates. */
+    public static int estimateBytes(ValueType type) {
+        return switch (type) {
+            case BOOLEAN -> 1;
+            case SMALLINT, INTEGER, REAL, UNRECOGNIZED -> 4;
+            case BIGINT, DOUBLE, TIMESTAMP -> 8;
+            case DECIMAL, VARCHAR -> 16;
+            case BINARY -> 40;
+        };
+    }
+}

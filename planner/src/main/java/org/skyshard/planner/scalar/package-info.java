@@ -1,0 +1,2 @@
+/** Typed scalar expressions over named columns, and their simplification. */
+package org.skyshard.planner.scalar;

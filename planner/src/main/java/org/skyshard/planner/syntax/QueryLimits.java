@@ -1,0 +1,33 @@
+package org.skyshard.planner.syntax;
+
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** The documented limits on the size of a statement. */
+public enum QueryLimits {
+    LENGTH("characters", 4_000_000),
+    NESTING("nested parentheses and CASE expressions", 100),
+    EXPRESSION_DEPTH("nested operators in one expression", 400),
+    EXPRESSION_SIZE("terms in one expression, with aliases expanded", 1_000_000),
+    BINARY_OPERATORS("AND, OR and arithmetic operators", 20_000),
+    IN_LIST("values in one IN list", 100_000),
+    GROUPING_SETS("grouping sets", 256),
+    PLAN_DEPTH("nested relational operators, with WITH queries expanded", 400),
+    PLAN_SIZE("relational operators, with WITH queries expanded", 5_000);
+
+    private final String unit;
+    private final int maximum;
+
+    QueryLimits(String unit, int maximum) {
+        this.unit = unit;
+        this.maximum = maximum;
+    }
+
+    /** Throws LIMIT_EXCEEDED, naming this limit, if the count is above it. */
+    public void check(long count) {
+        if (count > maximum) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, "the query exceeds the limit of " + maximum + " " + unit);
+        }
+    }
+}

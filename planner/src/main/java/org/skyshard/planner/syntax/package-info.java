@@ -1,0 +1,2 @@
+/** Parses ADQL with Calcite's SQL grammar. */
+package org.skyshard.planner.syntax;
