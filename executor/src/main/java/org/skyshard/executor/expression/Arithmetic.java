@@ -4,6 +4,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.executor.kernel.DoubleKernels;
 import org.skyshard.executor.kernel.IntegerKernels;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.RoundingKernels;
 import org.skyshard.plan.Function;
 
 /** Builds numeric functions. Each rewrite here preserves the bits of every result. */
@@ -31,7 +32,8 @@ final class Arithmetic {
         ExpressionGraph graph = left.graph;
         if (function == Function.ROUND || function == Function.TRUNCATE) {
             Node digitCount = operands.length > 1 ? right : graph.getConstant(DataType.BIGINT, 0L);
-            return graph.applyOperation(function, DoubleKernels.createRounding(function), left, digitCount);
+            return graph.applyOperation(
+                    function, RoundingKernels.create(function, digitCount instanceof ConstantNode), left, digitCount);
         }
         if (function == Function.DEGREES || function == Function.RADIANS) {
             double factor = function == Function.DEGREES ? DEGREES_PER_RADIAN : RADIANS_PER_DEGREE;

@@ -14,7 +14,7 @@ final class CaseNode extends Node {
     private final VectorAssembler assembler;
 
     CaseNode(ExpressionGraph graph, Node[] arguments) {
-        super(graph, Function.CASE, arguments[1].type, arguments, Operation.SCALAR_NANOS, false);
+        super(graph, Function.CASE, arguments[1].type, arguments, 2 * Operation.SIMD_NANOS, false);
         assembler = new VectorAssembler(type, buffer, arguments.length / 2 + 1);
     }
 

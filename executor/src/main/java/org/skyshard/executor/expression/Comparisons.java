@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.common.DataType;
+import org.skyshard.common.sky.Cone;
 import org.skyshard.executor.kernel.Comparison;
+import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.plan.Function;
 
@@ -14,6 +16,9 @@ import org.skyshard.plan.Function;
  * the narrowest type that gives the same answer: a REAL column is compared as floats, 16 to an instruction.
  */
 final class Comparisons {
+    /** The coordinate bounds of a larger cone reject too few rows. */
+    private static final double MAXIMUM_BOUNDED_RADIUS = 60;
+
     private Comparisons() {}
 
     record FloatingRange(double minimum, double maximum) {}
@@ -93,6 +98,16 @@ final class Comparisons {
 
     private static Node createFloatingRange(Node value, double minimum, double maximum) {
         Node source = Conversions.removeWidening(value);
+        MonotoneFunction function = MonotoneFunction.find(source);
+        if (function != null) {
+            FloatingRange inputs = function.findPreimage(minimum, maximum);
+            return applyFloatingRange(function.input(), inputs.minimum(), inputs.maximum());
+        }
+        if (source.signature == Function.DISTANCE && maximum < MAXIMUM_BOUNDED_RADIUS) {
+            return Conditions.createAnd(
+                    source.graph,
+                    List.of(createConeBounds(source, maximum), applyFloatingRange(source, minimum, maximum)));
+        }
         if (Conversions.isInt(source.type)) {
             return createIntegerRange(source, (long) Math.ceil(minimum), (long) Math.floor(maximum));
         }
@@ -103,6 +118,24 @@ final class Comparisons {
         float high = (float) maximum;
         return applyFloatingRange(
                 source, low < minimum ? Math.nextUp(low) : low, high > maximum ? Math.nextDown(high) : high);
+    }
+
+    /** Returns a condition that is cheaper than a distance, and holds wherever that is at most the radius. */
+    private static Node createConeBounds(Node distance, double radius) {
+        for (int center = 0; center <= 2; center += 2) {
+            if (distance.arguments[center] instanceof ConstantNode first
+                    && distance.arguments[center + 1] instanceof ConstantNode second
+                    && first.value instanceof Double ra
+                    && second.value instanceof Double dec) {
+                Cone cone = new Cone(ra, dec, radius);
+                return distance.graph.applyOperation(
+                        cone,
+                        GeometryKernels.createConeBounds(cone),
+                        distance.arguments[2 - center],
+                        distance.arguments[3 - center]);
+            }
+        }
+        return distance.graph.getConstant(DataType.BOOLEAN, true);
     }
 
     private static Node applyFloatingRange(Node value, double minimum, double maximum) {

@@ -7,6 +7,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.ControlKernels;
 import org.skyshard.executor.kernel.GeometryKernels;
+import org.skyshard.executor.kernel.HealpixKernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.StringKernels;
 import org.skyshard.plan.Function;
@@ -85,11 +86,14 @@ final class ScalarCalls {
     }
 
     private static Node createHealpixIndex(Node[] arguments) {
-        boolean hasValidOrder = arguments[0] instanceof ConstantNode constant
+        ExpressionGraph graph = arguments[0].graph;
+        if (arguments[0] instanceof ConstantNode constant
                 && constant.value instanceof Long order
-                && GeometryKernels.isValidOrder(order);
-        Operation operation = GeometryKernels.create(Function.HEALPIX_INDEX).withCanFail(!hasValidOrder);
-        return arguments[0].graph.applyOperation(Function.HEALPIX_INDEX, operation, arguments);
+                && GeometryKernels.isValidOrder(order)) {
+            HealpixKernel kernel = new HealpixKernel(order.intValue());
+            return graph.applyOperation(kernel, kernel.toOperation(), arguments[1], arguments[2]);
+        }
+        return graph.applyOperation(Function.HEALPIX_INDEX, GeometryKernels.create(Function.HEALPIX_INDEX), arguments);
     }
 
     private static Node createPolygonCall(Function function, Node[] arguments) {
@@ -103,8 +107,20 @@ final class ScalarCalls {
         Operation operation = coordinates.size() == arguments.length - 2
                 ? GeometryKernels.createWithPolygon(function, coordinates.toArray())
                 : null;
-        return operation == null
-                ? graph.applyOperation(function, GeometryKernels.create(function), arguments)
-                : graph.applyOperation(new WithPolygon(function, coordinates), operation, arguments[0], arguments[1]);
+        if (operation == null) {
+            return graph.applyOperation(function, GeometryKernels.create(function), arguments);
+        }
+        Node result =
+                graph.applyOperation(new WithPolygon(function, coordinates), operation, arguments[0], arguments[1]);
+        if (function == Function.POLYGON_EDGE_DISTANCE) {
+            return result;
+        }
+        Node isOutside = Conditions.createAnd(
+                graph,
+                List.of(
+                        Conditions.createIsNotNull(arguments[0]),
+                        Conditions.createIsNotNull(arguments[1]),
+                        Conditions.createComplement(result)));
+        return Conditions.createTruthValue(result, isOutside);
     }
 }

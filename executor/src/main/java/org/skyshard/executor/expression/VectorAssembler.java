@@ -12,6 +12,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.kernel.BlendKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.Selection;
 
@@ -20,6 +21,9 @@ import org.skyshard.executor.operator.Selection;
  * valid at its rows, provided that they receive the same values.
  */
 final class VectorAssembler {
+    /** Blending whole vectors is faster than copying row by row from one row in this many. */
+    private static final int BLEND_FACTOR = 12;
+
     private static final long[] NO_LONGS = {};
     private static final int[] NO_CODES = {};
 
@@ -55,7 +59,26 @@ final class VectorAssembler {
 
     /** Copies each of the rows from the same row of the source. */
     void copyRows(ColumnVector source, Selection rows) {
-        moveRows(source, rows.getRows(), rows);
+        if (rows.getCount() * BLEND_FACTOR < rowCount) {
+            moveRows(source, rows.getRows(), rows);
+            return;
+        }
+        long[] mask = rows.getBitmap();
+        switch (source) {
+            case DoubleColumn(double[] values) ->
+                BlendKernels.blendRows(values, mask, rowCount, buffer.getDoubles(rowCount));
+            case FloatColumn(float[] values) ->
+                BlendKernels.blendRows(values, mask, rowCount, buffer.getFloats(rowCount));
+            case IntColumn(int[] values, long[] sourceNulls) -> {
+                BlendKernels.blendRows(values, mask, rowCount, buffer.getInts(rowCount));
+                moveNulls(sourceNulls, false, rows);
+            }
+            case LongColumn(long[] values, long[] sourceNulls) -> {
+                BlendKernels.blendRows(values, mask, rowCount, buffer.getLongs(rowCount));
+                moveNulls(sourceNulls, false, rows);
+            }
+            case BooleanColumn _, DecimalColumn _, BytesColumn _ -> moveRows(source, rows.getRows(), rows);
+        }
     }
 
     /** Copies the source's leading rows to the rows, in order. */
@@ -78,6 +101,7 @@ final class VectorAssembler {
     private void moveRows(ColumnVector source, int @Nullable [] sourceRows, Selection rows) {
         int[] targetRows = rows.getRows();
         int count = rows.getCount();
+        boolean isCompact = sourceRows == null;
         switch (source) {
             case DoubleColumn(double[] values) -> {
                 double[] target = buffer.getDoubles(rowCount);
@@ -96,20 +120,20 @@ final class VectorAssembler {
                 for (int index = 0; index < count; index++) {
                     target[targetRows[index]] = values[getRow(sourceRows, index)];
                 }
-                moveNulls(sourceNulls, sourceRows, rows);
+                moveNulls(sourceNulls, isCompact, rows);
             }
             case LongColumn(long[] values, long[] sourceNulls) -> {
                 moveLongs(values, sourceRows, buffer.getLongs(rowCount), rows);
-                moveNulls(sourceNulls, sourceRows, rows);
+                moveNulls(sourceNulls, isCompact, rows);
             }
             case DecimalColumn(long[] high, long[] low, long[] sourceNulls) -> {
                 moveLongs(high, sourceRows, decimalHigh, rows);
                 moveLongs(low, sourceRows, buffer.getLongs(rowCount), rows);
-                moveNulls(sourceNulls, sourceRows, rows);
+                moveNulls(sourceNulls, isCompact, rows);
             }
             case BooleanColumn(long[] values, long[] sourceNulls) -> {
-                moveBits(values, sourceRows, buffer.getBitmap(rowCount), rows);
-                moveNulls(sourceNulls, sourceRows, rows);
+                moveBits(values, isCompact, buffer.getBitmap(rowCount), rows);
+                moveNulls(sourceNulls, isCompact, rows);
             }
             case BytesColumn column -> {
                 int[] sourceCodes = column.codes();
@@ -122,16 +146,16 @@ final class VectorAssembler {
         }
     }
 
-    private void moveNulls(long @Nullable [] source, int @Nullable [] sourceRows, Selection rows) {
+    private void moveNulls(long @Nullable [] source, boolean isCompact, Selection rows) {
         if (source != null) {
             if (nulls == null) {
                 nulls = Bitmaps.allocate(rowCount);
             }
-            moveBits(source, sourceRows, nulls, rows);
+            moveBits(source, isCompact, nulls, rows);
         }
     }
 
-    private void moveBits(long[] source, int @Nullable [] sourceRows, long[] target, Selection rows) {
+    private void moveBits(long[] source, boolean isCompact, long[] target, Selection rows) {
         long[] mask = rows.getBitmap();
         int position = 0;
         for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
@@ -139,7 +163,7 @@ final class VectorAssembler {
                 continue;
             }
             long bits;
-            if (sourceRows != null) {
+            if (!isCompact) {
                 bits = source[word] & mask[word];
             } else {
                 int count = Long.bitCount(mask[word]);

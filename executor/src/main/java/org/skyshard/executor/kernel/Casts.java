@@ -10,6 +10,7 @@ import java.time.DateTimeException;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
@@ -43,11 +44,11 @@ public final class Casts {
             return new Operation(Casts::convertDoublesToFloats, target, SCALAR_NANOS, true);
         }
         if (source == DataType.DOUBLE && target == DataType.BIGINT) {
-            return new Operation(Casts::convertDoublesToLongs, target, SCALAR_NANOS, true);
+            return new Operation(Casts::convertDoublesToLongs, target, 3 * SIMD_NANOS, true);
         }
         if (source == DataType.BIGINT && (target == DataType.SMALLINT || target == DataType.INTEGER)) {
             Kernel kernel = (arguments, rowCount, output) -> convertLongsToInts(arguments, rowCount, output, target);
-            return new Operation(kernel, target, SCALAR_NANOS, true);
+            return new Operation(kernel, target, 3 * SIMD_NANOS, true);
         }
         return RowKernels.createFunction(target, values -> convertValue(values[0], source, target))
                 .withCanFail(target != DataType.VARCHAR);
@@ -189,6 +190,9 @@ public final class Casts {
     private static ColumnVector convertDoublesToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
         double[] values = ((DoubleColumn) arguments[0]).values();
         long[] results = output.getLongs(rowCount);
+        if (RoundingKernels.convertSmallValues(values, rowCount, results)) {
+            return new LongColumn(results, Nulls.findNaNs(values, rowCount));
+        }
         long[] nulls = null;
         for (int row = 0; row < rowCount; row++) {
             double value = values[row];
@@ -209,13 +213,18 @@ public final class Casts {
         LongColumn column = (LongColumn) arguments[0];
         long[] values = column.values();
         int[] results = output.getInts(rowCount);
-        int shift = Long.SIZE - (target == DataType.SMALLINT ? Short.SIZE : Integer.SIZE);
-        for (int row = 0; row < rowCount; row++) {
-            long value = values[row];
-            if (value << shift >> shift != value && !column.isNull(row)) {
-                throw createError(value, target);
+        long limit = target == DataType.SMALLINT ? Short.MAX_VALUE : Integer.MAX_VALUE;
+        long[] validRows = output.getBitmap(rowCount);
+        BitmapKernels.testRange(values, ~limit, 2 * limit + 1, rowCount, validRows);
+        for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
+            long invalid = ~(validRows[word] | (column.nulls() == null ? 0 : column.nulls()[word]));
+            int row = (word << 6) + Long.numberOfTrailingZeros(invalid);
+            if (invalid != 0 && row < rowCount) {
+                throw createError(values[row], target);
             }
-            results[row] = (int) value;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = (int) values[row];
         }
         return new IntColumn(results, column.nulls());
     }

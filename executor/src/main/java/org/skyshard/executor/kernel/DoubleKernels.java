@@ -12,7 +12,6 @@ import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.LongColumn;
 import org.skyshard.plan.Function;
 
 /**
@@ -104,11 +103,15 @@ public final class DoubleKernels {
             case ATAN -> createCall(StrictMath::atan);
             case ATAN2 -> createBinaryCall(CALL_NANOS, StrictMath::atan2);
             case MOD -> createBinaryCall(CALL_NANOS, (left, right) -> left % right);
-            case POWER -> createBinaryCall(CALL_NANOS, DoubleKernels::computePower);
+            case POWER -> createBinaryCall(CALL_NANOS, Power::compute);
             case GREATEST ->
-                createBinaryCall(SCALAR_NANOS, (left, right) -> left >= right || Double.isNaN(right) ? left : right);
+                createBinary(
+                        SIMD_NANOS,
+                        (left, right, rowCount, results) -> selectExtreme(left, right, 1, rowCount, results));
             case LEAST ->
-                createBinaryCall(SCALAR_NANOS, (left, right) -> left <= right || Double.isNaN(right) ? left : right);
+                createBinary(
+                        SIMD_NANOS,
+                        (left, right, rowCount, results) -> selectExtreme(left, right, -1, rowCount, results));
             default -> throw new IllegalArgumentException("function " + function + " does not take DOUBLE arguments");
         };
     }
@@ -149,46 +152,6 @@ public final class DoubleKernels {
         });
     }
 
-    /** Returns ROUND, with ties away from zero, or TRUNCATE, of a DOUBLE and a BIGINT digit count. */
-    public static Operation createRounding(Function function) {
-        double threshold = function == Function.ROUND ? 0.5 : 1;
-        Kernel kernel = (arguments, rowCount, output) -> {
-            double[] values = ((DoubleColumn) arguments[0]).values();
-            LongColumn digitCounts = (LongColumn) arguments[1];
-            double[] results = output.getDoubles(rowCount);
-            long digitCount = 0;
-            double scale = 1;
-            for (int row = 0; row < rowCount; row++) {
-                if (digitCounts.values()[row] != digitCount) {
-                    digitCount = digitCounts.values()[row];
-                    scale = StrictMath.pow(10, Math.abs((double) digitCount));
-                }
-                results[row] =
-                        digitCounts.isNull(row) ? Double.NaN : round(values[row], digitCount < 0, scale, threshold);
-            }
-            return new DoubleColumn(results);
-        };
-        return new Operation(kernel, DataType.DOUBLE, 3 * SCALAR_NANOS);
-    }
-
-    private static double round(double value, boolean divides, double scale, double threshold) {
-        double magnitude = Math.abs(divides ? value / scale : value * scale);
-        double whole = Math.floor(magnitude);
-        double rounded = Math.copySign(whole + Math.floor((magnitude - whole) / threshold), value);
-        double result = divides ? rounded * scale : rounded / scale;
-        if (Double.isFinite(result)) {
-            return result;
-        }
-        return rounded == 0 && divides ? rounded : value;
-    }
-
-    private static double computePower(double base, double exponent) {
-        if (Double.isNaN(base) || Double.isNaN(exponent) || base == 0 && exponent < 0) {
-            return Double.NaN;
-        }
-        return Math.abs(base) == 1 && Double.isInfinite(exponent) ? 1 : StrictMath.pow(base, exponent);
-    }
-
     private static void divide(double[] left, double[] right, int rowCount, double[] results) {
         int row = 0;
         for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
@@ -200,6 +163,20 @@ public final class DoubleKernels {
         }
         for (; row < rowCount; row++) {
             results[row] = right[row] == 0 ? Double.NaN : left[row] / right[row];
+        }
+    }
+
+    /** Selects the greater value if {@code sign} is 1, and the lesser if it is -1, ignoring NaN. */
+    private static void selectExtreme(double[] left, double[] right, double sign, int rowCount, double[] results) {
+        int row = 0;
+        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+            DoubleVector first = DoubleVector.fromArray(DOUBLES, left, row);
+            DoubleVector second = DoubleVector.fromArray(DOUBLES, right, row);
+            first.blend(second, first.mul(sign).lt(second.mul(sign)).or(first.compare(VectorOperators.NE, first)))
+                    .intoArray(results, row);
+        }
+        for (; row < rowCount; row++) {
+            results[row] = left[row] * sign < right[row] * sign || Double.isNaN(left[row]) ? right[row] : left[row];
         }
     }
 

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.sky.Cone;
+import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.Galactic;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPolygon;
@@ -53,7 +55,10 @@ public final class GeometryKernels {
         };
     }
 
-    /** Returns POLYGON_CONTAINS or POLYGON_EDGE_DISTANCE as a function of (ra, dec), or null for an invalid polygon. */
+    /**
+     * Returns POLYGON_CONTAINS, which is FALSE for a NULL position, or POLYGON_EDGE_DISTANCE as a function of (ra, dec);
+     * or null for an invalid polygon.
+     */
     public static @Nullable Operation createWithPolygon(Function function, Object[] coordinates) {
         SkyPolygon polygon;
         try {
@@ -61,14 +66,35 @@ public final class GeometryKernels {
         } catch (SkyshardException _) {
             return null;
         }
-        return function == Function.POLYGON_EDGE_DISTANCE
-                ? createPositionFunction(polygon::getEdgeDistance)
-                : RowKernels.createFunction(
-                        DataType.BOOLEAN, values -> polygon.contains((Double) values[0], (Double) values[1]));
+        if (function == Function.POLYGON_EDGE_DISTANCE) {
+            return createPositionFunction(polygon::getEdgeDistance);
+        }
+        CoordinateRange bounds = polygon.getBounds();
+        return RowKernels.createPredicate(
+                CALL_NANOS / 4,
+                (arguments, row) -> mayContain(bounds, arguments, row)
+                        && polygon.contains(getDouble(arguments[0], row), getDouble(arguments[1], row)));
+    }
+
+    /** Returns a cheap test of (ra, dec) that is FALSE only if the distance to the cone's center exceeds its radius. */
+    public static Operation createConeBounds(Cone cone) {
+        CoordinateRange bounds = cone.getBounds();
+        return RowKernels.createPredicate(
+                2 * Operation.SCALAR_NANOS, (arguments, row) -> mayContain(bounds, arguments, row));
     }
 
     public static boolean isValidOrder(long order) {
         return order >= 0 && order <= Healpix.MAX_ORDER;
+    }
+
+    /** The bounds say nothing about a {@code dec} beyond a pole, which denotes a position on its other side. */
+    private static boolean mayContain(CoordinateRange bounds, ColumnVector[] position, int row) {
+        double dec = getDouble(position[1], row);
+        return Math.abs(dec) > 90 || bounds.mayContain(getDouble(position[0], row), dec);
+    }
+
+    private static double getDouble(ColumnVector column, int row) {
+        return ((DoubleColumn) column).values()[row];
     }
 
     private static Operation createPolygonFunction(DataType type, RowKernels.ObjectFunction function) {
@@ -106,7 +132,7 @@ public final class GeometryKernels {
         long[] nulls = null;
         for (int row = 0; row < rowCount; row++) {
             long order = orders.values()[row];
-            if (orders.isNull(row) || !(Double.isFinite(ra[row]) && Math.abs(dec[row]) <= 90)) {
+            if (orders.isNull(row) || !HealpixKernel.isOnSphere(ra[row], dec[row])) {
                 nulls = Nulls.setRow(nulls, row, rowCount);
             } else if (isValidOrder(order)) {
                 results[row] = Healpix.getIndex((int) order, ra[row], dec[row]);

@@ -51,6 +51,15 @@ public enum Logarithm {
         if (!(value > 0) || value == Double.POSITIVE_INFINITY) {
             return value > 0 ? value : Double.NaN;
         }
+        return evaluateSeries(value, false);
+    }
+
+    /** Returns the true logarithm minus the computed one, within 2^-59, for a positive finite value. */
+    double computeRemainder(double value) {
+        return evaluateSeries(value, true);
+    }
+
+    private double evaluateSeries(double value, boolean returnsRemainder) {
         int shift = value < Double.MIN_NORMAL ? SUBNORMAL_SHIFT : 0;
         long bits = Double.doubleToRawLongBits(shift == 0 ? value : Math.scalb(value, shift));
         long offset = bits - SQRT_HALF_BITS;
@@ -59,17 +68,19 @@ public enum Logarithm {
         double ratio = fraction / (fraction + 2);
         double residual = Math.fma(-ratio, fraction, Math.fma(ratio, -2, fraction));
         double square = ratio * ratio;
-        double series = 1.0 / 21;
-        for (int divisor = 19; divisor >= 3; divisor -= 2) {
-            series = Math.fma(series, square, 1.0 / divisor);
-        }
+        double series = Math.fma(Math.fma(square, 1.0 / 21, 1.0 / 19), square, 1.0 / 17);
+        series = Math.fma(Math.fma(Math.fma(series, square, 1.0 / 15), square, 1.0 / 13), square, 1.0 / 11);
+        series = Math.fma(Math.fma(Math.fma(series, square, 1.0 / 9), square, 1.0 / 7), square, 1.0 / 5);
+        series = Math.fma(series, square, 1.0 / 3);
         double tail = Math.fma(ratio * square, series, residual * Math.fma(ratio, -0.5, 0.5));
         double product = ratio * scaleHigh;
         double exponentTerm = exponent * exponentHigh;
         double sum = exponentTerm + product;
         double error = Math.fma(ratio, scaleHigh, exponentTerm - sum);
         error = Math.fma(exponent, exponentLow, Math.fma(ratio, scaleLow, error));
-        return sum + Math.fma(tail, scaleHigh, error);
+        double correction = Math.fma(tail, scaleHigh, error);
+        double result = sum + correction;
+        return returnsRemainder ? (sum - result) + correction : result;
     }
 
     /** The arrays are distinct. */
@@ -95,24 +106,31 @@ public enum Logarithm {
             DoubleVector fraction =
                     bits.sub(offset.and(EXPONENT_MASK)).reinterpretAsDoubles().sub(1);
             DoubleVector ratio = fraction.div(fraction.add(2));
-            DoubleVector residual = ratio.neg().fma(fraction, ratio.fma(broadcast(-2), fraction));
+            DoubleVector residual = ratio.neg().fma(fraction, ratio.fma(DoubleVector.broadcast(DOUBLES, -2), fraction));
             DoubleVector square = ratio.mul(ratio);
-            DoubleVector series = square.fma(broadcast(1.0 / 21), broadcast(1.0 / 19))
-                    .fma(square, broadcast(1.0 / 17))
-                    .fma(square, broadcast(1.0 / 15))
-                    .fma(square, broadcast(1.0 / 13))
-                    .fma(square, broadcast(1.0 / 11))
-                    .fma(square, broadcast(1.0 / 9))
-                    .fma(square, broadcast(1.0 / 7))
-                    .fma(square, broadcast(1.0 / 5))
-                    .fma(square, broadcast(1.0 / 3));
-            DoubleVector tail = ratio.mul(square).fma(series, residual.mul(ratio.fma(broadcast(-0.5), broadcast(0.5))));
-            DoubleVector scale = broadcast(scaleHigh);
+            DoubleVector series = square.fma(
+                            DoubleVector.broadcast(DOUBLES, 1.0 / 21), DoubleVector.broadcast(DOUBLES, 1.0 / 19))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 17))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 15))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 13))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 11))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 9))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 7))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 5))
+                    .fma(square, DoubleVector.broadcast(DOUBLES, 1.0 / 3));
+            DoubleVector tail = ratio.mul(square)
+                    .fma(
+                            series,
+                            residual.mul(ratio.fma(
+                                    DoubleVector.broadcast(DOUBLES, -0.5), DoubleVector.broadcast(DOUBLES, 0.5))));
+            DoubleVector scale = DoubleVector.broadcast(DOUBLES, scaleHigh);
             DoubleVector exponentTerm = exponent.mul(exponentHigh);
             DoubleVector sum = exponentTerm.add(ratio.mul(scale));
             DoubleVector error = ratio.fma(scale, exponentTerm.sub(sum));
-            error = exponent.fma(broadcast(exponentLow), ratio.fma(broadcast(scaleLow), error));
-            broadcast(Double.NaN)
+            error = exponent.fma(
+                    DoubleVector.broadcast(DOUBLES, exponentLow),
+                    ratio.fma(DoubleVector.broadcast(DOUBLES, scaleLow), error));
+            DoubleVector.broadcast(DOUBLES, Double.NaN)
                     .blend(sum.add(tail.fma(scale, error)), value.compare(VectorOperators.GT, 0.0))
                     .intoArray(results, row);
             hasExtremeValue |= value.compare(VectorOperators.GT, 0.0)
@@ -121,9 +139,5 @@ public enum Logarithm {
                     .anyTrue();
         }
         return hasExtremeValue;
-    }
-
-    private static DoubleVector broadcast(double value) {
-        return DoubleVector.broadcast(DOUBLES, value);
     }
 }

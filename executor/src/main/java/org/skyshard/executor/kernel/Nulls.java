@@ -18,6 +18,17 @@ final class Nulls {
         return union;
     }
 
+    static long @Nullable [] findNaNs(double[] values, int rowCount) {
+        long[] nulls = Bitmaps.allocate(rowCount);
+        BitmapKernels.testRange(values, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, rowCount, nulls);
+        int presentCount = 0;
+        for (int word = 0; word < nulls.length; word++) {
+            presentCount += Long.bitCount(nulls[word]);
+            nulls[word] = ~nulls[word];
+        }
+        return presentCount == rowCount ? null : nulls;
+    }
+
     /** Clears the bits of NULL rows in {@code bitmap}. */
     static void clearRows(long[] bitmap, long @Nullable [] nulls, int rowCount) {
         if (nulls != null) {

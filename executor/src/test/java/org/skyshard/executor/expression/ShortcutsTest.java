@@ -1,0 +1,155 @@
+package org.skyshard.executor.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.skyshard.executor.expression.Expressions.createCall;
+import static org.skyshard.executor.expression.Expressions.createCast;
+import static org.skyshard.executor.expression.Expressions.createColumn;
+import static org.skyshard.executor.expression.Expressions.createTest;
+import static org.skyshard.plan.ValueType.BIGINT;
+import static org.skyshard.plan.ValueType.DOUBLE;
+import static org.skyshard.plan.ValueType.REAL;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyPolygon;
+import org.skyshard.common.sky.Sphere;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.plan.Expression;
+import org.skyshard.plan.Function;
+
+/** Each rewrite or fast path gives the result of the plain computation, also at its boundaries. */
+class ShortcutsTest {
+    private static final int ROW_COUNT = 300;
+    private static final Expression RA = createColumn(0, DOUBLE);
+    private static final Expression DEC = createColumn(1, DOUBLE);
+
+    private final Random random = new Random(1);
+    private final double[] ra = new double[ROW_COUNT];
+    private final double[] dec = new double[ROW_COUNT];
+    private final Batch positions = new Batch(ROW_COUNT, List.of(new DoubleColumn(ra), new DoubleColumn(dec)));
+
+    @Test
+    void invertsAMagnitudeCutExactlyAtItsThreshold() {
+        Expression flux = createCast(createColumn(0, REAL), DOUBLE);
+        Expression magnitude = createCall(
+                DOUBLE,
+                Function.SUBTRACT,
+                31.4,
+                createCall(DOUBLE, Function.MULTIPLY, 2.5, createCall(DOUBLE, Function.LOG10, flux)));
+        for (int trial = 0; trial < 300; trial++) {
+            float center = (float) Math.exp(random.nextGaussian() * 10);
+            float[] values = {
+                center,
+                Math.nextUp(center),
+                Math.nextDown(center),
+                0,
+                -1,
+                Float.NaN,
+                Float.MIN_VALUE,
+                Float.POSITIVE_INFINITY
+            };
+            Object threshold = ReferenceEvaluator.evaluate(magnitude, List.of(center));
+            Expression cut = createTest(Function.forNumber(Function.EQUAL_VALUE + trial % 6), magnitude, threshold);
+
+            verifyRows(
+                    cut,
+                    new Batch(values.length, List.of(new FloatColumn(values))),
+                    row -> ReferenceEvaluator.evaluate(cut, List.of(values[row])));
+        }
+    }
+
+    @Test
+    void findsTheHealpixCellOfClusteredPositions() {
+        for (int trial = 0; trial < 3000; trial++) {
+            int order = random.nextInt(12);
+            scatterPositions(Healpix.getCellRadius(order) * Math.pow(10, random.nextDouble(-2, 0)), trial % 10 == 0);
+
+            verifyRows(
+                    createCall(BIGINT, Function.HEALPIX_INDEX, (long) order, RA, DEC),
+                    positions,
+                    row -> Math.abs(dec[row]) <= 90 ? Healpix.getIndex(order, ra[row], dec[row]) : null);
+        }
+    }
+
+    @Test
+    void rejectsOnlyPositionsOutsideAConeOrPolygon() {
+        for (int trial = 0; trial < 500; trial++) {
+            scatterPositions(Math.pow(10, random.nextDouble(-7, 1.5)), true);
+            double radius = Sphere.getDistance(ra[0], dec[0], ra[1], dec[1]);
+            double[] vertices = {ra[0], dec[0], ra[1], dec[1], ra[2], dec[2]};
+            SkyPolygon polygon = new SkyPolygon(vertices);
+
+            verifyRows(
+                    createTest(
+                            Function.LESS_OR_EQUAL,
+                            createCall(DOUBLE, Function.DISTANCE, ra[0], dec[0], RA, DEC),
+                            radius),
+                    positions,
+                    row -> Double.isNaN(dec[row])
+                            ? null
+                            : Sphere.getDistance(ra[0], dec[0], ra[row], dec[row]) <= radius);
+            verifyRows(
+                    createTest(Function.POLYGON_CONTAINS, RA, DEC, ra[0], dec[0], ra[1], dec[1], ra[2], dec[2]),
+                    positions,
+                    row -> Double.isNaN(dec[row]) ? null : polygon.contains(ra[row], dec[row]));
+        }
+    }
+
+    @Test
+    void roundsTiesAwayFromZeroAndCastsThemToEven() {
+        for (double magnitude : new double[] {3, 0x1p50, 0x1p53}) {
+            for (int row = 0; row < ROW_COUNT; row++) {
+                double tie = Math.floor(random.nextDouble(-magnitude, magnitude)) + 0.5;
+                ra[row] = row % 3 == 0 ? tie : row % 3 == 1 ? Math.nextUp(tie) : Math.nextDown(tie);
+            }
+
+            verifyRows(
+                    createCall(DOUBLE, Function.ROUND, RA, 0L),
+                    positions,
+                    row -> Math.copySign(
+                            new BigDecimal(ra[row])
+                                    .setScale(0, RoundingMode.HALF_UP)
+                                    .doubleValue(),
+                            ra[row]));
+            verifyRows(createCast(RA, BIGINT), positions, row -> (long) Math.rint(ra[row]));
+        }
+    }
+
+    /** Centers are often at a pole, at the edge of the polar zone, or at the edge of a base cell. */
+    private void scatterPositions(double spread, boolean includesNull) {
+        double centerRa = random.nextBoolean() ? random.nextDouble(360) : 45 * random.nextInt(9);
+        double centerDec = (random.nextBoolean()
+                        ? random.nextDouble(90)
+                        : List.of(0.0, 41.8103149, 90.0).get(random.nextInt(3)))
+                * (random.nextBoolean() ? 1 : -1);
+        double offsetRa = random.nextGaussian() * spread;
+        double offsetDec = random.nextGaussian() * spread;
+        for (int row = 0; row < ROW_COUNT; row++) {
+            ra[row] = centerRa + offsetRa + random.nextDouble(-spread, spread);
+            dec[row] = centerDec + offsetDec + random.nextDouble(-spread, spread);
+        }
+        if (includesNull) {
+            dec[random.nextInt(3, ROW_COUNT)] = Double.NaN;
+        }
+    }
+
+    private static void verifyRows(Expression expression, Batch batch, IntFunction<Object> getExpected) {
+        ColumnVector actual = new ExpressionEvaluator(expression).evaluate(new PlainRowBatch(batch));
+        assertThat(IntStream.range(0, batch.rowCount())
+                        .mapToObj(actual::getObject)
+                        .toList())
+                .isEqualTo(IntStream.range(0, batch.rowCount())
+                        .mapToObj(getExpected)
+                        .toList());
+    }
+}
