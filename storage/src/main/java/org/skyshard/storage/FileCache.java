@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,6 +59,10 @@ final class FileCache implements AutoCloseable {
     SkyshardException reportFailure(String name, IOException cause) {
         if (cause instanceof ClosedByInterruptException) {
             return new SkyshardException(ErrorCode.CANCELLED, "interrupted while reading " + name, cause);
+        }
+        if (cause instanceof FileSystemException && !(cause instanceof NoSuchFileException)) {
+            // For example too many open files, or no direct I/O on this file system: replacing the file would not help.
+            return new SkyshardException(ErrorCode.UNAVAILABLE, "cannot open " + cause.getMessage(), cause);
         }
         files.invalidate(name);
         String problem = cause instanceof NoSuchFileException ? "missing" : String.valueOf(cause.getMessage());

@@ -1,9 +1,13 @@
 package org.skyshard.storage;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.storage.parquet.PageDirectory;
 import org.skyshard.storage.parquet.PageDirectory.Extent;
 
@@ -11,39 +15,34 @@ import org.skyshard.storage.parquet.PageDirectory.Extent;
 abstract class ScanSource extends FileSource {
     static final int MAX_READ_BYTES = 1 << 20;
 
-    /** A column chunk in memory. */
+    /** Adjacent column chunks in memory. */
     interface LoadedExtent {
         void copyBytes(long fileOffset, int length, byte[] target) throws IOException;
-    }
-
-    private static final class Slot {
-        private volatile @Nullable LoadedExtent loaded;
     }
 
     private final PageDirectory directory;
     private final ScanThrottle throttle;
     private final LongConsumer byteCounter;
-    private final Slot[] slots;
+    /** For each row group, its loaded columns. Each array is also the lock for loading them. */
+    private final List<AtomicReferenceArray<LoadedExtent>> rowGroups = new ArrayList<>();
 
     ScanSource(String name, FileEntry entry, FileCache cache, ScanThrottle throttle, LongConsumer byteCounter) {
         super(name, entry, cache);
         this.throttle = throttle;
         this.byteCounter = byteCounter;
         directory = file.getDirectory();
-        slots = new Slot[directory.getColumnCount() * directory.getRowGroupCount()];
-        Arrays.setAll(slots, _ -> new Slot());
+        for (int rowGroup = 0; rowGroup < directory.getRowGroupCount(); rowGroup++) {
+            rowGroups.add(new AtomicReferenceArray<>(directory.getColumnCount()));
+        }
     }
 
     abstract LoadedExtent loadExtent(Extent extent) throws IOException;
 
     @Override
     final void prefetch(int[] columns) {
-        int[] ascending = Arrays.stream(columns).sorted().toArray();
         try {
-            for (int rowGroup = 0; rowGroup < directory.getRowGroupCount(); rowGroup++) {
-                for (int column : ascending) {
-                    getExtent(column, rowGroup);
-                }
+            for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
+                loadColumns(rowGroup, columns);
             }
         } catch (IOException e) {
             throw reportCorruption(e);
@@ -52,27 +51,37 @@ abstract class ScanSource extends FileSource {
 
     @Override
     public final void readPage(int column, int rowGroup, long offset, int length, byte[] target) throws IOException {
-        getExtent(column, rowGroup).copyBytes(offset, length, target);
+        if (rowGroups.get(rowGroup).get(column) == null) {
+            loadColumns(rowGroup, new int[] {column});
+        }
+        Objects.requireNonNull(rowGroups.get(rowGroup).get(column)).copyBytes(offset, length, target);
     }
 
-    private LoadedExtent getExtent(int column, int rowGroup) throws IOException {
-        Slot slot = slots[rowGroup * directory.getColumnCount() + column];
-        LoadedExtent loaded = slot.loaded;
-        if (loaded != null) {
-            return loaded;
-        }
-        synchronized (slot) {
-            loaded = slot.loaded;
-            if (loaded == null) {
-                Extent extent = directory.getExtent(column, rowGroup);
-                long completion =
-                        throttle.scheduleReads(extent.length(), (int) Math.ceilDiv(extent.length(), MAX_READ_BYTES));
-                loaded = loadExtent(extent);
-                ScanThrottle.waitUntil(completion);
-                byteCounter.accept(extent.length());
-                slot.loaded = loaded;
+    /** Adjacent columns are adjacent in the file, so each run of them is one extent. */
+    private void loadColumns(int rowGroup, int[] columns) throws IOException {
+        AtomicReferenceArray<LoadedExtent> loaded = rowGroups.get(rowGroup);
+        synchronized (loaded) {
+            BitSet missing = new BitSet();
+            Arrays.stream(columns).filter(column -> loaded.get(column) == null).forEach(missing::set);
+            int first = missing.nextSetBit(0);
+            while (first >= 0) {
+                int end = missing.nextClearBit(first);
+                long offset = directory.getExtent(first, rowGroup).offset();
+                Extent last = directory.getExtent(end - 1, rowGroup);
+                LoadedExtent bytes = loadThrottled(new Extent(offset, last.offset() + last.length() - offset));
+                for (int column = first; column < end; column++) {
+                    loaded.set(column, bytes);
+                }
+                first = missing.nextSetBit(end);
             }
-            return loaded;
         }
+    }
+
+    private LoadedExtent loadThrottled(Extent extent) throws IOException {
+        long completion = throttle.scheduleReads(extent.length(), (int) Math.ceilDiv(extent.length(), MAX_READ_BYTES));
+        LoadedExtent bytes = loadExtent(extent);
+        ScanThrottle.waitUntil(completion);
+        byteCounter.accept(extent.length());
+        return bytes;
     }
 }
