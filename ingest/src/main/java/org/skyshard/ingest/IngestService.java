@@ -88,7 +88,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             } catch (CancellationException e) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "the unit was cancelled", e);
             }
-            runner.replicateFiles(phase.getContext().getKey(), request, result);
+            runner.replicateFiles(phase.getContext(), request, result);
             return result;
         });
     }

@@ -1,11 +1,16 @@
 package org.skyshard.coordinator.release;
 
 import com.google.common.hash.Hashing;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -46,6 +51,11 @@ final class LoadJob {
     private final String fingerprint;
     private final LoadProgress progress;
     private boolean wasListed;
+    /** Set once a file may be damaged. Until then a retry does not reread the files that earlier attempts wrote. */
+    private boolean verifyChecksums;
+
+    private volatile boolean isSuperseded;
+    private volatile String reservedDirectory = "";
 
     LoadJob(NodeRuntime runtime, LoadSource source) {
         this.runtime = runtime;
@@ -64,8 +74,14 @@ final class LoadJob {
         return progress.getStatus();
     }
 
-    boolean hasSameInputs(LoadJob other) {
-        return fingerprint.equals(other.fingerprint);
+    /** Returns whether this job is still driving the load that the other has reserved. */
+    boolean isRunningSameLoad(LoadJob other) {
+        return getStatus().state() == LoadStatus.State.RUNNING && reservedDirectory.equals(other.reservedDirectory);
+    }
+
+    /** Stops this job, because its release was dropped and the name is in use again. */
+    void supersede() {
+        isSuperseded = true;
     }
 
     /** Returns the load's record, or null if an earlier request with the same inputs has already staged the release. */
@@ -79,23 +95,25 @@ final class LoadJob {
             return null;
         }
         String directory = getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8);
-        LoadRecord record = catalog.beginLoad(
-                name, new LoadRecord(directory, createSettings().toByteArray()));
+        LoadRecord record = catalog.beginLoad(name, new LoadRecord(directory, compressSettings(createSettings())));
         if (!record.directory().startsWith(getDirectoryPrefix())) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     "release " + name
                             + " has an unfinished load with other files or options; repeat that load, or drop the release first");
         }
+        reservedDirectory = record.directory();
         return record;
     }
 
     void runLoad(LoadRecord record) {
         try {
-            runAttempts(record.directory(), LoadSettings.parseFrom(record.data()));
+            runAttempts(
+                    record.directory(),
+                    LoadSettings.parseFrom(new InflaterInputStream(new ByteArrayInputStream(record.data()))));
             runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getStagingPrefix(record.directory()));
             progress.reportSuccess();
-        } catch (InvalidProtocolBufferException | InterruptedException | RuntimeException | Error e) {
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
             SkyshardException failure = SkyshardException.classify(e);
             LOG.warn(
                     "the load of release {} failed: {}",
@@ -103,7 +121,7 @@ final class LoadJob {
                     failure.getMessage(),
                     failure.getCode() == ErrorCode.INTERNAL ? e : null);
             if (isInputError(failure)) {
-                dropRelease();
+                dropRelease(record);
             }
             boolean isResumable = !isInputError(failure) && failure.getCode() != ErrorCode.CONFLICT;
             progress.reportFailure(
@@ -116,7 +134,8 @@ final class LoadJob {
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
         long bestUnitCount = 0;
         for (int failureCount = 1; ; failureCount++) {
-            PhaseRunner runner = new PhaseRunner(runtime, directory, progress, this::checkStillLoading);
+            PhaseRunner runner =
+                    new PhaseRunner(runtime, directory, progress, this::checkStillLoading, verifyChecksums);
             try {
                 runAttempt(directory, settings, runner);
                 return;
@@ -141,6 +160,7 @@ final class LoadJob {
                     throw e;
                 }
                 LOG.warn("retrying the load of release {}: {}", name, e.getMessage());
+                verifyChecksums |= e.getCode() == ErrorCode.CORRUPT_DATA;
                 progress.reportRetry(e.getMessage());
                 Thread.sleep(RETRY_DELAY_STEP.multipliedBy(failureCount));
             }
@@ -155,13 +175,14 @@ final class LoadJob {
         ReleaseManifest manifest = writer.writeRelease();
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
+        verifyChecksums = true;
         catalog.stageRelease(manifest, writer.getPlacement());
     }
 
     /** The catalog's cache may not show a new load at once, so absence counts only after presence. */
     private void checkStillLoading() {
         ReleaseStatus status = findStatus();
-        if (status == null ? wasListed : status.state() != ReleaseState.LOADING) {
+        if (isSuperseded || (status == null ? wasListed : status.state() != ReleaseState.LOADING)) {
             throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " was dropped during its load");
         }
         wasListed |= status != null;
@@ -192,9 +213,22 @@ final class LoadJob {
                 .build();
     }
 
-    private void dropRelease() {
+    /** The names of 1,000 workers would otherwise come close to the size limit of a load's record. */
+    private static byte[] compressSettings(LoadSettings settings) {
+        try (InputStream compressed =
+                new DeflaterInputStream(settings.toByteString().newInput())) {
+            return compressed.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void dropRelease(LoadRecord record) {
         try {
-            catalog.dropRelease(name, DROP_TIMEOUT);
+            // The name may have been dropped and reused while this load was failing.
+            if (catalog.beginLoad(name, record).directory().equals(record.directory())) {
+                catalog.dropRelease(name, DROP_TIMEOUT);
+            }
         } catch (SkyshardException e) {
             LOG.warn("cannot drop the failed release {}: {}", name, e.getMessage());
         }

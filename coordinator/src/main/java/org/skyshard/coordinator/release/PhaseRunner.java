@@ -56,11 +56,18 @@ final class PhaseRunner {
     private final String directory;
     private final LoadProgress progress;
     private final Runnable cancellationCheck;
+    private final boolean verifyChecksums;
     private List<NodeInfo> workers = List.of();
     private long acceptedUnitCount;
 
     /** {@code cancellationCheck} throws if the load must stop. */
-    PhaseRunner(NodeRuntime runtime, String directory, LoadProgress progress, Runnable cancellationCheck) {
+    PhaseRunner(
+            NodeRuntime runtime,
+            String directory,
+            LoadProgress progress,
+            Runnable cancellationCheck,
+            boolean verifyChecksums) {
+        this.verifyChecksums = verifyChecksums;
         this.runtime = runtime;
         this.directory = directory;
         this.progress = progress;
@@ -113,6 +120,7 @@ final class PhaseRunner {
         PhaseContext phaseContext = context.toBuilder()
                 .setId(UUID.randomUUID().toString())
                 .setKey(createKey(phase))
+                .setVerifyChecksums(verifyChecksums)
                 .build();
         ChunkLedger<Output> ledger = new ChunkLedger<>(RoaringBitmap.bitmapOfRange(0, units.size()));
         try (Dispatcher dispatcher =

@@ -99,16 +99,14 @@ public final class ReleaseService implements AutoCloseable {
 
     private synchronized LoadStatus startJob(LoadSource source) {
         LoadJob job = new LoadJob(runtime, source);
+        LoadRecord record = job.reserveName();
         LoadJob previous = jobs.get(source.getRelease());
-        if (previous != null && previous.getStatus().state() == LoadStatus.State.RUNNING) {
-            if (previous.hasSameInputs(job)) {
+        if (previous != null) {
+            if (previous.isRunningSameLoad(job)) {
                 return previous.getStatus();
             }
-            throw new SkyshardException(
-                    ErrorCode.CONFLICT,
-                    "release " + source.getRelease() + " is being loaded with other files or options");
+            previous.supersede();
         }
-        LoadRecord record = job.reserveName();
         jobs.put(source.getRelease(), job);
         if (record != null) {
             executor.execute(() -> job.runLoad(record));

@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.skyshard.cluster.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
@@ -23,7 +25,23 @@ import org.skyshard.common.vector.ColumnVector;
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
 final class ParquetFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
-    private static final int BATCH_ROW_COUNT = 16_384;
+    private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
+    private static final int MINIMUM_BATCH_ROW_COUNT = 256;
+    private static final int BATCH_VALUE_COUNT = 1 << 18;
+    /** A column's decoded pages, if they have the usual size of at most 1 MB. */
+    private static final long COLUMN_BUFFER_BYTES = 4 << 20;
+
+    private static final int DECODED_VALUE_BYTES = 12;
+    private static final int DECODER_KIBIBYTES =
+            Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
+    /** Limits how many wide files this process decodes at once. */
+    private static final Semaphore DECODER_MEMORY = new Semaphore(DECODER_KIBIBYTES, true);
+
+    static {
+        // The library's only control of its read-ahead, whose default is 8 decoded pages of every column.
+        System.getProperties().putIfAbsent("hardwood.internal.maxOutstanding", "2");
+    }
+
     private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
 
     @Override
@@ -46,6 +64,23 @@ final class ParquetFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
+        int kibibytes = (int) Math.min(
+                DECODER_KIBIBYTES,
+                columns.size() * Math.min(COLUMN_BUFFER_BYTES, DECODED_VALUE_BYTES * split.rowCount()) >> 10);
+        try {
+            DECODER_MEMORY.acquire(kibibytes);
+        } catch (InterruptedException e) {
+            throw Concurrency.restoreInterrupt(e);
+        }
+        try {
+            readRowGroups(file, split, columns, consumer);
+        } finally {
+            DECODER_MEMORY.release(kibibytes);
+        }
+    }
+
+    private static void readRowGroups(
+            TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) throws IOException {
         try (ParquetFileReader reader = open(file)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
             int[] indexes = ColumnNames.findAll(
@@ -59,7 +94,8 @@ final class ParquetFormat implements TableFormat {
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
-                    .batchSize(BATCH_ROW_COUNT)
+                    .batchSize(Math.clamp(
+                            BATCH_VALUE_COUNT / columns.size(), MINIMUM_BATCH_ROW_COUNT, MAXIMUM_BATCH_ROW_COUNT))
                     .build()) {
                 for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
                     List<ColumnVector> vectors = new ArrayList<>();

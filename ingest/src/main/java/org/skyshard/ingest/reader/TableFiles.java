@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader;
 
 import com.google.common.base.Throwables;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -135,10 +136,18 @@ public final class TableFiles {
             if (cause instanceof SkyshardException classified) {
                 return classified;
             }
+            if (cause instanceof OutOfMemoryError) {
+                return new SkyshardException(
+                        ErrorCode.RESOURCE_EXHAUSTED,
+                        "out of memory while decoding " + file.name()
+                                + "; give the node more memory, or rewrite the file with smaller row groups",
+                        failure);
+            }
             problem = switch (cause) {
                 case NoSuchFileException _ -> "no such file";
                 case AccessDeniedException _ -> "permission denied";
                 case CharacterCodingException _ -> "the text is not valid UTF-8; save the file as UTF-8";
+                case CsvParseException e when e.getCause() == null -> "invalid CSV: " + e.getMessage();
                 case EOFException _ -> "the file is truncated";
                 case SAXParseException e -> "invalid XML at line " + e.getLineNumber() + ": " + e.getMessage();
                 default -> cause.getMessage() == null ? problem : "cannot be read: " + cause.getMessage();

@@ -15,6 +15,7 @@ import org.skyshard.executor.MemoryBudget;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.PhaseKey;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
@@ -46,7 +47,9 @@ public final class UnitRunner {
     public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException {
         PhaseKey key = phase.getContext().getKey();
         UnitResult stored = store.findResult(key, request.getUnit());
-        if (stored != null && getReleaseFiles(key, stored).stream().allMatch(this::isIntact)) {
+        if (stored != null
+                && getReleaseFiles(key, stored).stream()
+                        .allMatch(file -> isIntact(file, phase.getContext().getVerifyChecksums()))) {
             runtime.getCounters().getCounter("ingest_units_reused").increment();
             return stored;
         }
@@ -67,13 +70,13 @@ public final class UnitRunner {
     }
 
     /** Copies the unit's release files to its other replicas. */
-    public void replicateFiles(PhaseKey key, UnitRequest request, UnitResult result) {
+    public void replicateFiles(PhaseContext context, UnitRequest request, UnitResult result) {
         NodeInfo localNode = runtime.getLocalNode();
         for (Peer replica : request.getReplicasList()) {
             if (!replica.getId().equals(localNode.id())) {
-                for (FileInfo file : getReleaseFiles(key, result)) {
+                for (FileInfo file : getReleaseFiles(context.getKey(), result)) {
                     NodeInfo target = Peers.toNodeInfo(replica);
-                    if (!runtime.getRemoteFiles().verifyFile(target, file, true)) {
+                    if (!runtime.getRemoteFiles().verifyFile(target, file, context.getVerifyChecksums())) {
                         runtime.getRemoteFiles().copyFile(target, file, List.of(localNode));
                     }
                 }
@@ -98,9 +101,9 @@ public final class UnitRunner {
         };
     }
 
-    private boolean isIntact(FileInfo file) {
-        return files.containsFile(file.name())
-                && files.computeFileInfo(file.name()).equals(file);
+    private boolean isIntact(FileInfo file, boolean verifyChecksum) {
+        return files.resolvePath(file.name()).toFile().length() == file.sizeBytes()
+                && (!verifyChecksum || files.computeFileInfo(file.name()).equals(file));
     }
 
     private static List<FileInfo> getReleaseFiles(PhaseKey key, UnitResult result) {
