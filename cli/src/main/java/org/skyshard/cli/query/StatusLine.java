@@ -4,16 +4,16 @@ import java.io.Console;
 import org.skyshard.cli.Terminal;
 
 /** The terminal's progress line, which is erased on closing if it was used. */
-final class StatusLine implements AutoCloseable {
+public final class StatusLine implements AutoCloseable {
     private boolean visible;
 
     @SuppressWarnings("SystemConsoleNull")
-    static boolean isTerminal() {
+    public static boolean isTerminal() {
         Console console = System.console();
         return console != null && console.isTerminal();
     }
 
-    void showText(String text) {
+    public void showText(String text) {
         Terminal.showProgress(text);
         visible = true;
     }
