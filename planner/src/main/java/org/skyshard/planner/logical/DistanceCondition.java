@@ -18,6 +18,25 @@ public record DistanceCondition(Position first, Position second, Scalar radius, 
 
     /** A pair of DOUBLE expressions. */
     public record Position(Scalar ra, Scalar dec) {
+        /** Returns the same point with a declination in [-90, 90]: DISTANCE accepts any, but HEALPix cells do not. */
+        public Position normalize(Relation relation) {
+            ValueRange range = ValueRange.derive(relation, dec);
+            if (range.minimum() >= -90 && range.maximum() <= 90) {
+                return this;
+            }
+            Scalar radians = Scalars.apply(Function.RADIANS, dec);
+            Scalar cosine = Scalars.apply(Function.COS, radians);
+            Scalar isBeyondPole = Scalars.createPredicate(Function.LESS, cosine, Constant.of(0.0));
+            return new Position(
+                    Scalars.createCase(isBeyondPole, Scalars.apply(Function.ADD, ra, Constant.of(180.0)), ra),
+                    Scalars.apply(
+                            Function.DEGREES,
+                            Scalars.apply(
+                                    Function.ATAN2,
+                                    Scalars.apply(Function.SIN, radians),
+                                    Scalars.apply(Function.ABS, cosine))));
+        }
+
         public boolean isComputedFrom(Collection<Column> columns) {
             return Scalars.referencesOnly(ra, columns)
                     && Scalars.referencesOnly(dec, columns)

@@ -174,15 +174,16 @@ final class JoinPlanner {
         int order = expandsLeft
                 ? VARYING_RADIUS_CELL_ORDER
                 : Math.clamp(Math.getExponent(BASE_CELL_DEGREES / (8 * radius)), 1, MAXIMUM_CELL_ORDER);
+        DistanceCondition.Position leftPosition = distance.first().normalize(inputs.join());
+        DistanceCondition.Position rightPosition = distance.second().normalize(inputs.join());
         Column leftCell = new Column(ValueType.BIGINT);
         Column rightCell = new Column(ValueType.BIGINT);
         List<Fragment> left = StagePlanner.mapBranches(
                 inputs.left(),
-                branch -> addCells(branch, distance.first(), expandsLeft ? distance.radius() : null, order, leftCell));
+                branch -> addCells(branch, leftPosition, expandsLeft ? distance.radius() : null, order, leftCell));
         List<Fragment> right = StagePlanner.mapBranches(
                 inputs.right(),
-                branch -> addCells(
-                        branch, distance.second(), expandsLeft ? null : Constant.of(radius), order, rightCell));
+                branch -> addCells(branch, rightPosition, expandsLeft ? null : Constant.of(radius), order, rightCell));
         return List.of(inputs.createNeighborJoin(
                 stages.partitionByHash(left, List.of(leftCell), partitionCount),
                 stages.partitionByHash(right, List.of(rightCell), partitionCount),

@@ -1,0 +1,69 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.SkyPolygon;
+import org.skyshard.common.sky.Sphere;
+import org.skyshard.plan.Region;
+import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Stage;
+
+/** Applies a stage's constraints row by row, which skips the most that any storage pruning may. */
+final class ConstraintEvaluator {
+    private ConstraintEvaluator() {}
+
+    /** Returns true if the parent row, or the chunk's orphans for an index equal to the row count, must be scanned. */
+    static boolean isNeeded(InMemoryRelease release, InMemoryRelease.Chunk chunk, Stage stage, int parentIndex) {
+        return stage.getConstraintsList().stream().allMatch(constraint -> {
+            InMemoryRelease.Table table = release.getTable(constraint.getTable());
+            assertThat(table.schema().getSliceTable()).isEqualTo(stage.getSliceTable());
+            List<List<Object>> rows = chunk.rows().get(constraint.getTable());
+            int[] offsets = chunk.childOffsets().get(constraint.getTable());
+            List<List<Object>> candidates = offsets == null
+                    ? rows.subList(parentIndex, Math.min(rows.size(), parentIndex + 1))
+                    : rows.subList(
+                            offsets[parentIndex],
+                            parentIndex + 1 < offsets.length ? offsets[parentIndex + 1] : rows.size());
+            return candidates.stream().anyMatch(row -> satisfies(table, row, constraint));
+        });
+    }
+
+    private static boolean satisfies(InMemoryRelease.Table table, List<Object> row, ScanConstraint constraint) {
+        TableSchema schema = table.schema();
+        if (constraint.hasIds()) {
+            Object id = row.get(schema.idColumn());
+            return constraint.getIds().getValuesList().stream()
+                    .anyMatch(literal -> id instanceof Number number
+                            ? literal.getLongValue() == number.longValue()
+                            : literal.getStringValue().equals(id));
+        }
+        if (constraint.hasRange()) {
+            double value = table.getNumber(row, constraint.getRange().getColumn());
+            return value >= constraint.getRange().getMinimum()
+                    && value <= constraint.getRange().getMaximum();
+        }
+        double ra = table.getNumber(row, schema.raColumn());
+        double dec = table.getNumber(row, schema.decColumn());
+        return constraint.getRegions().getRegionsList().stream().anyMatch(region -> contains(region, ra, dec));
+    }
+
+    private static boolean contains(Region region, double ra, double dec) {
+        if (region.hasCone()) {
+            Region.Cone cone = region.getCone();
+            return Sphere.getDistance(ra, dec, cone.getRa(), cone.getDec()) <= cone.getRadius() + Sphere.TOLERANCE;
+        }
+        if (region.hasPolygon()) {
+            return new SkyPolygon(region.getPolygon().getCoordinatesList().stream()
+                            .mapToDouble(Double::doubleValue)
+                            .toArray())
+                    .contains(ra, dec);
+        }
+        Region.CoordinateRange range = region.getRange();
+        return ra >= range.getMinimumRa()
+                && ra <= range.getMaximumRa()
+                && dec >= range.getMinimumDec()
+                && dec <= range.getMaximumDec();
+    }
+}

@@ -1,0 +1,187 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.Fragments;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.OutputSink;
+import org.skyshard.executor.SharedScan;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.Stages;
+
+/**
+ * Executes one plan in the calling thread with the real executor. A seed decides the chunk order, the slices, the
+ * assignment of slices to fragment instances and the flushes of partial states.
+ */
+public final class PlanRunner implements FragmentContext {
+    private static final int INSTANCE_COUNT = 3;
+
+    private final InMemoryRelease release;
+    private final QueryPlan plan;
+    private final SplittableRandom random;
+    private final MemoryBudget memory;
+    /** Batches by stage and partition. */
+    private final List<List<List<Batch>>> outputs = new ArrayList<>();
+
+    private PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
+        this.release = release;
+        this.plan = plan;
+        this.random = new SplittableRandom(seed);
+        this.memory = new MemoryBudget(memoryBytes, null);
+    }
+
+    /** Plans and executes a query, and returns its rows. Thread-safe. */
+    public static List<List<Object>> execute(InMemoryRelease release, PlannerOptions options, String sql, long seed) {
+        return execute(
+                release,
+                new Planner(options).plan(sql, release.createPlanningContext(2)).plan(),
+                seed,
+                1L << 30);
+    }
+
+    /** A small {@code memoryBytes} makes operators spill. */
+    public static List<List<Object>> execute(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
+        PlanRunner runner = new PlanRunner(release, plan, seed, memoryBytes);
+        plan.getStagesList().forEach(runner::executeStage);
+        return runner.outputs.getLast().getFirst().stream()
+                .flatMap(batch -> Batches.toRows(batch).stream())
+                .limit(plan.hasResultLimit() ? plan.getResultLimit() : Long.MAX_VALUE)
+                .toList();
+    }
+
+    private void executeStage(Stage stage) {
+        checkPlacement(stage);
+        List<List<Batch>> partitions = Stream.<List<Batch>>generate(ArrayList::new)
+                .limit(stage.getOutput().getPartitionCount())
+                .toList();
+        OutputSink sink = (partition, batch) -> partitions.get(partition).add(Batches.copy(batch));
+        try (org.skyshard.executor.Fragment fragment = Fragments.compile(stage, this)) {
+            fragment.prepare();
+            if (stage.getKind() == Stage.Kind.CHUNKS) {
+                executeChunks(
+                        stage,
+                        Stream.generate(() -> fragment.createInstance(sink))
+                                .limit(INSTANCE_COUNT)
+                                .toList());
+            } else {
+                for (int unit = 0; unit < Math.max(1, stage.getUnitCount()); unit++) {
+                    try (FragmentInstance instance = fragment.createInstance(sink)) {
+                        instance.executeUnit(unit);
+                        instance.flush();
+                    }
+                }
+            }
+        }
+        outputs.add(partitions);
+    }
+
+    private void checkPlacement(Stage stage) {
+        if (Stages.hasScan(stage, Scan.Source.ATTACHED)) {
+            assertThat(stage.getKind()).isEqualTo(Stage.Kind.SINGLE);
+            assertThat(Stages.hasScan(stage, Scan.Source.REPLICATED)).isFalse();
+        }
+        Stages.streamNodes(stage.getRoot())
+                .filter(PlanNode::hasStageInput)
+                .map(node -> plan.getStages(node.getStageInput().getStage()).getOutput())
+                .filter(output -> output.getKind() != StageOutput.Kind.GATHER)
+                .forEach(output -> assertThat(output.getPartitionCount()).isEqualTo(stage.getUnitCount()));
+    }
+
+    private void executeChunks(Stage stage, List<FragmentInstance> instances) {
+        SharedScan scan = Fragments.createSharedScan();
+        List<InMemoryRelease.Chunk> chunks = new ArrayList<>(release.getChunks());
+        Collections.shuffle(chunks, random);
+        try {
+            for (InMemoryRelease.Chunk chunk : chunks) {
+                ChunkData data = release.openChunk(chunk);
+                for (Slice slice : cutSlices(stage, chunk)) {
+                    FragmentInstance instance = instances.get(random.nextInt(INSTANCE_COUNT));
+                    scan.execute(data, slice, List.of(instance));
+                    if (instance.getFailure() != null || random.nextInt(20) == 0) {
+                        instance.flush();
+                    }
+                }
+            }
+            instances.forEach(FragmentInstance::flush);
+        } finally {
+            instances.forEach(FragmentInstance::close);
+        }
+    }
+
+    private List<Slice> cutSlices(Stage stage, InMemoryRelease.Chunk chunk) {
+        int rowCount = chunk.rows().get(stage.getSliceTable()).size();
+        List<Slice> slices = new ArrayList<>();
+        for (int index = 0; index <= rowCount; index++) {
+            if (ConstraintEvaluator.isNeeded(release, chunk, stage, index)) {
+                boolean extendsLast = !slices.isEmpty() && slices.getLast().endRow() == index && random.nextInt(25) > 0;
+                int firstRow = extendsLast ? slices.removeLast().firstRow() : index;
+                slices.add(
+                        new Slice(stage.getSliceTable(), firstRow, Math.min(rowCount, index + 1), index == rowCount));
+            }
+        }
+        return slices;
+    }
+
+    @Override
+    public boolean isGatherOutput(int stageId) {
+        return plan.getStages(stageId).getOutput().getKind() == StageOutput.Kind.GATHER;
+    }
+
+    @Override
+    public int getIdColumn(String table) {
+        return release.getTable(table).schema().idColumn();
+    }
+
+    @Override
+    public MemoryBudget getMemory() {
+        return memory;
+    }
+
+    @Override
+    public Path createSpillFile() {
+        try {
+            Path path = Files.createTempFile("skyshard", ".spill");
+            Files.delete(path);
+            return path;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void reserveDisk(long bytes) {}
+
+    @Override
+    public void checkCancelled() {}
+
+    @Override
+    public TableData getTable(String table) {
+        return release.getData(table, release.getTable(table).rows());
+    }
+
+    @Override
+    public BatchSource openInput(int stageId, int partition) {
+        return BatchSource.of(outputs.get(stageId).get(partition));
+    }
+}

@@ -1,0 +1,35 @@
+SELECT COUNT(*) FROM detection
+SELECT COUNT(*), COUNT(flux), 2 * SUM(flux), (MAX(ra) - MIN(ra)) / 2, SUM(object_id), SUM(flags) / 7, AVG(tract), MIN(class), BOOL_AND(is_primary), BOOL_OR(flux > 0) FROM object
+SELECT COUNT(*), SUM(flux), AVG(flux), MEDIAN(flux), COUNT(DISTINCT class) FROM object WHERE object_id = 7
+SELECT COUNT(*), MAX(flux), SUM(NULL), COUNT(NULL), SUM(1) FROM object WHERE FALSE
+SELECT 1 FROM object HAVING COUNT(*) > 0
+SELECT band FROM detection GROUP BY band
+SELECT COUNT(*) FROM object WHERE flags > 100 GROUP BY 'constant'
+= SELECT 1 WHERE FALSE
+SELECT class, tract, COUNT(*), VAR_POP(flux), STDDEV_SAMP(flux), COVAR_SAMP(flux, ra) FROM object GROUP BY class, tract
+SELECT band, CORR(flux, mjd), REGR_SLOPE(flux, mjd), REGR_COUNT(flux, mjd), REGR_R2(flux, mjd) FROM detection GROUP BY 1
+SELECT FLOOR(flux / 50) AS bin, COUNT(*) AS n FROM object GROUP BY bin HAVING n > 5 ORDER BY n DESC, bin LIMIT 4 OFFSET 1
+SELECT FLOOR(flux / 50) * 50, NOT (flags > 3), COUNT(*) FROM object GROUP BY FLOOR(flux / 50), flags > 3
+SELECT class, AVG(flux) AS flux FROM object GROUP BY class HAVING flux > 95 ORDER BY -flux
+= SELECT class, AVG(flux) FROM object GROUP BY class HAVING AVG(flux) > 95 ORDER BY 2 DESC
+SELECT class FROM object GROUP BY class HAVING class <> 'star' AND MAX(flux) > 0 ORDER BY SUM(flux)
+SELECT COUNT(*) FILTER (WHERE flux > 100), SUM(flux) FILTER (WHERE is_primary), COUNT(*) FILTER (WHERE FALSE), SUM(CASE WHEN class = 'qso' THEN 1 ELSE 0 END) FROM object
+SELECT DISTINCT object_id FROM detection
+SELECT DISTINCT COUNT(*) FROM detection GROUP BY object_id
+SELECT object_id, band, COUNT(*), MEDIAN(flux), COUNT(DISTINCT visit_id) FROM detection GROUP BY object_id, band HAVING COUNT(*) > 1
+SELECT object_id, AVG(flux) AS mean FROM detection GROUP BY object_id ORDER BY mean DESC, 1 LIMIT 5
+SELECT n, COUNT(*) FROM (SELECT object_id, COUNT(*) AS n FROM detection GROUP BY object_id) AS s GROUP BY n
+SELECT CAST(object_id AS DOUBLE), COUNT(*) FROM detection GROUP BY 1
+SELECT detection_id, MAX(flux) FROM detection GROUP BY detection_id
+SELECT COUNT(DISTINCT object_id), COUNT(DISTINCT band), SUM(DISTINCT visit_id), AVG(flux), COUNT(*) FROM detection
+SELECT visit_id, COUNT(DISTINCT object_id) FILTER (WHERE flux > 100), COUNT(DISTINCT object_id), AVG(DISTINCT FLOOR(flux)), MAX(DISTINCT mjd) FROM detection GROUP BY visit_id
+SELECT MEDIAN(flux), MEDIAN(visit_id), PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY mjd DESC), PERCENTILE_DISC(0.25) WITHIN GROUP (ORDER BY detection_id), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY band), COUNT(*) FROM detection
+SELECT class, MEDIAN(flux) FILTER (WHERE flags > 2), MEDIAN(DISTINCT tract), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY object_id) FROM object GROUP BY class
+SELECT MEDIAN(ABS(flux - (SELECT MEDIAN(flux) FROM object))) FROM object
+SELECT class, tract, GROUPING(class, tract), COUNT(*), SUM(tract) FROM object GROUP BY ROLLUP (class, tract)
+SELECT class, flags > 3 AS flagged, COUNT(DISTINCT tract), MEDIAN(flux) FROM object GROUP BY CUBE (class, flagged) HAVING class IS NULL
+SELECT object_id, band, COUNT(*) FROM detection GROUP BY GROUPING SETS ((object_id), (object_id, band), (), (), band)
+SELECT class, tract, flags, COUNT(*) FROM object GROUP BY flags, ROLLUP ((class, tract)) ORDER BY GROUPING(class), 1, 2, 3
+SELECT class, COUNT(*) FROM object WHERE flags > 100 GROUP BY ROLLUP (class)
+SELECT COUNT(*) FROM object GROUP BY ()
+SELECT band, AVG(airmass), COUNT(DISTINCT visit_id) FROM visit GROUP BY band

@@ -1,0 +1,91 @@
+-- Types and operators
+SELECT 7 / 2, -7 / 2, 7 / 2., 7 % 3, MOD(-7, 3), 1 / 0, 1.5 / 0, 2147483647 + 1, -9223372036854775808, 99999999999999999999 + 1
+= SELECT 3, -3, 3.5, 1, -1, NULL, NULL, 2147483648, -9223372036854775808, 100000000000000000000
+SELECT LOG(EXP(2)), LOG10(-1), SQRT(-1), ACOS(2), ROUND(2.5), ROUND(-2.5), CAST(2.5 AS INTEGER), CAST(3.5 AS BIGINT), TRUNCATE(1.99, 1), ROUND(1250, -2)
+= SELECT 2, NULL, NULL, NULL, 3, -3, 2, 4, 1.9, 1300
+SELECT NULL, NULL + 1, NULL = NULL, NULL IS NULL, COALESCE(NULL, NULL), CASE WHEN TRUE THEN NULL END, NULLIF(1, 1), NULL || 'a', 1 IN (NULL, 2), NULL IN (1, 2)
+SELECT object_id + 1, flux * 2, tract / 5, tract * flags, -tract, ABS(flux), SIGN(flux), FLOOR(flux), CEILING(flux), FLOOR(tract), ROUND(flux, 1), PI() * radius FROM object
+SELECT object_id, CASE WHEN flux > 100 THEN 'bright' WHEN flux > 0 THEN 'faint' END, CASE class WHEN 'star' THEN 1 WHEN 'qso' THEN 2.5 ELSE tract END FROM object
+SELECT object_id, COALESCE(flux, tract, 0), NULLIF(class, 'star'), GREATEST(flux, tract), LEAST(flags, tract, 5), NULLIF(tract, 3.0) FROM object
+SELECT object_id, BIT_AND(flags, 5), BIT_OR(flags, tract), BIT_XOR(flags, 1) FROM object WHERE flags & 2 = 0
+= SELECT object_id, flags & 5, flags | tract, xor(flags, 1) FROM object WHERE flags & 2 = 0
+SELECT object_id, UPPER(class) || '_' || tract, LOWER('ÄB'), CHAR_LENGTH(class), SUBSTRING(class FROM 2 FOR 2), SUBSTRING(class, 2), POSITION('a' IN class), REPLACE(class, 'a', '星') FROM object
+SELECT TRIM('  a '), TRIM(LEADING 'x' FROM 'xxax'), TRIM(TRAILING 'x' FROM 'xxax'), TRIM(BOTH FROM ' a '), RTRIM(' a '), 'it''s'
+SELECT object_id FROM object WHERE class LIKE 'g%' OR class ILIKE 'Q_O' AND class NOT LIKE '%!%' ESCAPE '!'
+SELECT object_id FROM object WHERE NOT (flux BETWEEN 50 AND 150 OR tract IN (1, 2, 3)) AND class != 'star'
+SELECT object_id FROM object WHERE tract NOT IN (1, NULL) OR flags NOT BETWEEN 1 AND 6 OR tract IN (flags, 2.0, 1 + 2)
+SELECT object_id, (flux > 0) IS TRUE, (flux > 0) IS NOT FALSE, (flux > 0) IS UNKNOWN, tract IS DISTINCT FROM flags, NOT (flux > 0) FROM object
+SELECT object_id, is_primary = 1, is_primary <> TRUE, is_primary > FALSE, is_primary = 2, is_primary >= 0, CAST(is_primary AS INTEGER) + 1 FROM object
+SELECT object_id FROM object WHERE (flags, tract) IN ((1, 2), (3, 4)) OR (flags, tract) = (5, 5)
+= SELECT object_id FROM object WHERE flags = 1 AND tract = 2 OR flags = 3 AND tract = 4 OR flags = 5 AND tract = 5
+SELECT object_id FROM object WHERE (flags, object_id) > (5, 1152921504606847100)
+SELECT object_id FROM object WHERE (class = 'star' AND flux > 100) OR (class = 'star' AND tract = 2) OR tract = 1 OR tract = 7
+SELECT CAST(tract AS VARCHAR), CAST('12' AS SMALLINT), CAST(tract AS DOUBLE PRECISION) / 2, CAST(object_id AS DECIMAL(38, 0)) * 100, CAST(NULL AS TEXT) FROM object
+SELECT CAST(TIMESTAMP '2024-02-29 12:00:00' AS VARCHAR) > '2024', TIMESTAMP '2024-02-29 12:00:00' > '2024-02-28', DATE '2024-01-01' < CAST('2024-01-01T00:00:01' AS TIMESTAMP)
+SELECT object_id, FLUX_TO_MAG(flux), MAG_TO_FLUX(FLUX_TO_MAG(flux, 25), 25) FROM object WHERE flux > 0
+= SELECT object_id, 31.4 - 2.5 * log10(flux), flux FROM object WHERE flux > 0
+SELECT object_id, CASE WHEN flags > 100 THEN object_id * 100 ELSE 0 END, CASE WHEN flags < 0 THEN CAST('x' AS INTEGER) END FROM object
+= SELECT object_id, 0, NULL FROM object
+SELECT object_id * 100 FROM object WHERE flags > 100
+SELECT COUNT(*) > 150 AND COUNT(*) < 250, COUNT(DISTINCT r) = COUNT(*) FROM (SELECT RAND() AS r FROM object) AS s WHERE r < 0.5
+= SELECT TRUE, TRUE
+
+-- Names
+SELECT o.DEC, "ra", O.Flux AS "Value", flags AS period, tract value, class AS rank, radius AS count FROM Dr1.OBJECT AS o /* comment */ WHERE dec > 0; -- comment
+= SELECT dec, ra, flux, flags, tract, class, radius FROM object WHERE dec > 0
+SELECT dr1.object.object_id, object.ra FROM dr1.object WHERE object.flags = 1
+= SELECT object_id, ra FROM object WHERE flags = 1
+SELECT year, range, rows, filter, position, top, date FROM (VALUES (1, 2, 3, 4, 5, 6, 7)) AS t (year, range, rows, filter, position, top, date) WHERE range BETWEEN 1 AND 2
+= SELECT 1, 2, 3, 4, 5, 6, 7
+SELECT flux * 2 AS doubled, doubled + 1 FROM object WHERE doubled > 300
+
+-- Pruning
+SELECT * FROM object WHERE object_id = 1152921504606846980
+SELECT * FROM object WHERE object_id = '1152921504606846980'
+SELECT * FROM detection WHERE object_id IN (1152921504606846980, 1152921504606846981, 3, NULL) OR object_id = 1152921504606846999
+SELECT COUNT(*) FROM object WHERE object_id = 1152921504606846980.0
+= SELECT COUNT(*) FROM object WHERE object_id::DOUBLE = 1152921504606846980e0
+SELECT * FROM object WHERE object_id > 1152921504606847370 OR object_id = 1152921504606846980
+SELECT * FROM object WHERE object_id > 1152921504606847370
+SELECT * FROM object WHERE object_id NOT IN (1152921504606846980, 1152921504606846981)
+SELECT * FROM external WHERE source_id IN (3, 6, 5000000000)
+SELECT * FROM object WHERE (ra > 359.9 OR ra < 0.1) AND dec BETWEEN -0.05 AND 0.05
+SELECT * FROM detection WHERE ra BETWEEN 44.9 AND 45 AND mjd < 60500 AND flux >= 10
+SELECT * FROM object WHERE ra > 100 AND ra < 50
+SELECT * FROM object WHERE 1 = 0
+
+-- Ordering and limits
+SELECT TOP 7 object_id, flux FROM object ORDER BY flux DESC, object_id
+= SELECT object_id, flux FROM object ORDER BY flux DESC, object_id LIMIT 7
+SELECT TOP 7 object_id FROM object ORDER BY flux NULLS FIRST, 1 OFFSET 30
+= SELECT object_id FROM object ORDER BY flux NULLS FIRST, 1 LIMIT 7 OFFSET 30
+SELECT object_id, class FROM object ORDER BY class DESC, -flux, object_id
+SELECT object_id, -flux AS flux FROM object ORDER BY flux, object_id OFFSET 350
+SELECT detection_id FROM detection ORDER BY mjd OFFSET 5 ROWS FETCH FIRST 300 ROWS ONLY
+SELECT DISTINCT TOP 3 class, tract FROM object ORDER BY tract + 1 DESC, class
+= SELECT DISTINCT class, tract FROM object ORDER BY tract DESC, class LIMIT 3
+(SELECT TOP 3 object_id, flux FROM object ORDER BY flux, object_id) ORDER BY object_id DESC
+= SELECT * FROM (SELECT object_id, flux FROM object ORDER BY flux, object_id LIMIT 3) ORDER BY object_id DESC
+SELECT 1 FROM object LIMIT 13
+SELECT 1 FROM object LIMIT 0
+SELECT 1 FROM object LIMIT 13 OFFSET 390
+SELECT COUNT(*) FROM (SELECT TOP 50 * FROM detection) AS s
+= SELECT 50
+SELECT * FROM (SELECT * FROM object ORDER BY object_id LIMIT 20) AS s WHERE flux > 100
+
+-- Set operations
+VALUES (1, 'a'), (2.5, NULL), (NULL, 'c')
+SELECT * FROM (VALUES (1), ((SELECT COUNT(*) FROM visit WHERE band = 'g'))) AS t (n)
+SELECT object_id, flux FROM object UNION ALL SELECT object_id, mjd FROM detection UNION ALL SELECT visit_id, NULL FROM visit UNION ALL SELECT object_id, ra FROM TAP_UPLOAD.targets
+SELECT tract FROM object UNION SELECT visit_id FROM detection UNION SELECT NULL ORDER BY 1 DESC
+SELECT TOP 2 1 AS n FROM object UNION ALL SELECT TOP 3 2 FROM visit ORDER BY n DESC
+= VALUES (2), (2), (2), (1), (1)
+SELECT tract FROM object INTERSECT SELECT visit_id FROM detection
+SELECT visit_id FROM detection EXCEPT SELECT tract FROM object
+SELECT tract FROM object INTERSECT ALL SELECT visit_id FROM detection
+SELECT visit_id, band FROM detection EXCEPT ALL SELECT tract, 'g' FROM object
+SELECT object_id FROM detection EXCEPT SELECT object_id FROM object
+SELECT object_id FROM object EXCEPT SELECT object_id FROM detection
+SELECT object_id FROM detection WHERE band = 'g' INTERSECT ALL SELECT object_id FROM detection WHERE flux > 50
+SELECT 1 UNION SELECT 2 INTERSECT SELECT 3 UNION ALL SELECT 1 EXCEPT ALL SELECT 1
+SELECT band, COUNT(*) FROM (SELECT band FROM visit UNION ALL SELECT band FROM detection UNION ALL SELECT name FROM TAP_UPLOAD.targets) AS s WHERE band <> 'r' GROUP BY band

@@ -1,0 +1,62 @@
+-- Regions
+SELECT object_id FROM object WHERE 1 = CONTAINS(POINT('ICRS', ra, dec), CIRCLE('ICRS', 123, 89.99, 0.1))
+= SELECT object_id FROM object WHERE distance(ra, dec, 123e0, 89.99e0) <= 0.1
+SELECT detection_id FROM detection WHERE INTERSECTS(CIRCLE(POINT(359.99, 0), 0.1), POINT('', ra, dec)) > 0
+= SELECT detection_id FROM detection WHERE distance(ra, dec, 359.99e0, 0) <= 0.1
+SELECT object_id FROM object WHERE CONTAINS(POINT(NULL, ra, dec), CIRCLE(NULL, 0, 0, 0.1)) = 0
+= SELECT object_id FROM object WHERE distance(ra, dec, 0, 0) > 0.1
+SELECT object_id FROM object WHERE 0.1 > DISTANCE(45, 0, ra, dec) OR DISTANCE(ra, dec, -160, -30) * 3600 <= 300
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, 45, 0) < 0.1 OR flags = 1
+SELECT object_id FROM object WHERE NOT DISTANCE(ra, dec, 45, 0) < 100
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, 45, 0) <= 180 AND DISTANCE(dec, ra / 4, 0, 0) < 50
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, 45, 0) < -1
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, 45, 0) < radius * 3
+SELECT d.mjd FROM object o JOIN detection d USING (object_id) WHERE DISTANCE(o.ra, o.dec, 45, 0) < 0.1 AND DISTANCE(d.ra, o.dec, 45, 0) < 0.08
+SELECT object_id FROM object WHERE CONTAINS(POINT(ra, dec), POLYGON(0, 0, 45, 0, 0, 90)) = 1
+= SELECT object_id FROM object WHERE ra < 45 AND dec > 0
+SELECT object_id FROM object WHERE CONTAINS(POINT(ra, dec), BOX(0, 0, 0.2, 0.1)) = 1
+= SELECT object_id FROM object WHERE (ra < 0.1 OR ra > 359.9) AND ABS(dec) < 0.05
+SELECT object_id, COORD1(p), DISTANCE(p, POINT(1, 2)) FROM (SELECT object_id, POINT(ra, dec) AS p FROM object) s WHERE CONTAINS(p, CIRCLE(45, 0, 1)) = 1
+= SELECT object_id, ra, distance(ra, dec, 1, 2) FROM object WHERE distance(ra, dec, 45, 0) <= 1
+SELECT POINT(1.5, 2.5), CIRCLE(1.5, 2.5, 0.25), COORD2(POINT(1, 2)), AREA(CIRCLE(0, 0, 90)), AREA(POLYGON(POINT(0, 0), POINT(90, 0), POINT(0, 90))), AREA(POINT(1, 1))
+= SELECT '1.5 2.5', '1.5 2.5 0.25', 2, 64800 / pi(), 16200 / pi(), 0
+SELECT CONTAINS(CIRCLE(0, 0, 1), CIRCLE(1, 0, 2.1)), CONTAINS(CIRCLE(0, 0, 1), CIRCLE(1, 0, 1.9)), INTERSECTS(CIRCLE(0, 0, 1), CIRCLE(3, 0, 2.1)), INTERSECTS(CIRCLE(0, 0, 1), CIRCLE(3, 0, 1.9))
+= SELECT 1, 0, 1, 0
+SELECT CONTAINS(CIRCLE(0, 60, 0.9), BOX(0, 60, 2, 2)), CONTAINS(CIRCLE(0, 60, 1.1), BOX(0, 60, 2, 2)), CONTAINS(BOX(0, 60, 2, 2), CIRCLE(0, 60, 1.42)), CONTAINS(BOX(0, 60, 2, 2), CIRCLE(0, 60, 1.41))
+= SELECT 1, 0, 1, 0
+SELECT INTERSECTS(BOX(0, 0, 2, 2), CIRCLE(2, 0, 1.1)), INTERSECTS(BOX(0, 0, 2, 2), CIRCLE(2, 0, 0.9)), INTERSECTS(BOX(0, 0, 9, 1), BOX(0, 0, 1, 9)), CONTAINS(BOX(0, 0, 9, 1), BOX(0, 0, 1, 9)), CONTAINS(BOX(0, 0, 1, 1), BOX(0, 0, 2, 2))
+= SELECT 1, 0, 1, 0, 1
+
+-- Neighbor joins within the overlap margin
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.05 WHERE a.object_id < b.object_id AND b.flux > 50
+SELECT b.object_id, COUNT(*) FROM object a, object b WHERE 1 = CONTAINS(POINT(b.ra, b.dec), CIRCLE(a.ra, a.dec, 0.03)) GROUP BY b.object_id
+= SELECT b.object_id, COUNT(*) FROM object a, object b WHERE distance(a.ra, a.dec, b.ra, b.dec) <= 0.03 GROUP BY b.object_id
+SELECT a.object_id, b.object_id, COUNT(*) OVER (PARTITION BY a.object_id), COUNT(*) OVER (PARTITION BY b.object_id) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 100
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.04 WHERE DISTANCE(b.ra, b.dec, 45, 0) < 0.05
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.04 WHERE a.dec > 0 AND b.dec < 0
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < b.radius
+SELECT o.object_id, e.source_id FROM object o LEFT JOIN external e ON DISTANCE(o.ra, o.dec, e.ra, e.dec) < o.radius AND e.magnitude < 15
+SELECT o.object_id, e.source_id FROM object o FULL JOIN external e ON DISTANCE(o.ra, o.dec, e.ra, e.dec) < 0.01
+SELECT object_id FROM object a WHERE NOT EXISTS (SELECT 1 FROM object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.02 AND a.object_id <> b.object_id)
+SELECT object_id, (SELECT COUNT(*) FROM object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.03) FROM object a
+SELECT * FROM (SELECT e.source_id, o.object_id, ROW_NUMBER() OVER (PARTITION BY e.source_id ORDER BY DISTANCE(o.ra, o.dec, e.ra, e.dec)) AS r FROM object o JOIN external e ON DISTANCE(o.ra, o.dec, e.ra, e.dec) < 0.04) s WHERE r = 1
+SELECT COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.02 JOIN object c ON DISTANCE(c.ra, c.dec, b.ra, b.dec) < 0.02
+SELECT COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.04 JOIN object c ON DISTANCE(c.ra, c.dec, b.ra, b.dec) < 0.04
+SELECT a.object_id, SUM(d.flux) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.03 JOIN detection d ON d.object_id = b.object_id GROUP BY a.object_id
+SELECT COUNT(*) FROM object a JOIN detection c USING (object_id) JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.02 JOIN detection d ON d.object_id = b.object_id AND d.band = c.band
+
+-- Other neighbor joins
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.06
+SELECT a.object_id, COUNT(b.flux) FROM object a LEFT JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 15 AND a.class = b.class GROUP BY 1
+SELECT COUNT(*) FROM object a JOIN external b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 100
+SELECT COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < a.radius + b.radius
+SELECT COUNT(*) FROM external a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 10 / b.flux
+SELECT COUNT(*) FROM object a LEFT JOIN external b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < EXP(a.flux / 100)
+SELECT COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) > 0.01
+SELECT COUNT(*) FROM object a JOIN external b ON DISTANCE(a.ra + 360, a.dec + 0.2, b.ra - 360, b.dec) < 0.3
+SELECT d.detection_id, o.object_id FROM detection d JOIN object o ON DISTANCE(d.ra, d.dec, o.ra, o.dec) < 0.01
+SELECT COUNT(*) FROM detection a JOIN detection b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.01 AND a.band = b.band
+SELECT v.visit_id, COUNT(o.flux) FROM visit v LEFT JOIN object o ON DISTANCE(v.ra, v.dec, o.ra, o.dec) < 0.3 GROUP BY 1
+SELECT t.name, o.object_id FROM TAP_UPLOAD.targets t JOIN object o ON DISTANCE(t.ra, t.dec, o.ra, o.dec) < t.radius
+SELECT t.name, d.detection_id FROM TAP_UPLOAD.targets t LEFT JOIN detection d ON DISTANCE(t.ra, t.dec, d.ra, d.dec) < 0.03
+SELECT name FROM TAP_UPLOAD.targets t WHERE NOT EXISTS (SELECT 1 FROM external e WHERE DISTANCE(t.ra, t.dec, e.ra, e.dec) < 0.03)

@@ -1,0 +1,45 @@
+-- On the parent key
+SELECT o.object_id, COUNT(*), STDDEV_SAMP(d.flux) FROM object AS o JOIN detection AS d ON d.object_id = o.object_id WHERE o.class = 'qso' AND d.band <> 'r' GROUP BY o.object_id HAVING COUNT(*) > 1
+SELECT * FROM object JOIN detection USING (object_id) WHERE object_id = 1152921504606846981
+SELECT o.object_id, COUNT(d.flux) FROM object o LEFT JOIN detection d ON d.object_id = o.object_id AND d.mjd < 60300 AND o.flags > 2 GROUP BY o.object_id
+SELECT o.object_id FROM object o LEFT JOIN detection d ON d.object_id = o.object_id AND d.ra < 10 WHERE d.detection_id IS NULL
+SELECT d.object_id, COUNT(*) FROM object o LEFT JOIN detection d ON d.object_id = o.object_id GROUP BY d.object_id
+SELECT o.object_id, COUNT(*) FROM object o RIGHT JOIN detection d ON d.object_id = o.object_id AND o.dec > 0 GROUP BY o.object_id
+SELECT object_id, o.object_id, d.object_id, d.mjd FROM (SELECT * FROM object WHERE dec > 0) o FULL JOIN (SELECT * FROM detection WHERE ra < 100) d USING (object_id)
+SELECT d.object_id, COUNT(*) FROM object o FULL JOIN detection d ON d.object_id = o.object_id AND d.flux > o.flux WHERE d.object_id IS NOT NULL OR o.flags = 1 GROUP BY d.object_id
+SELECT a.detection_id, b.detection_id FROM detection a JOIN detection b ON a.object_id = b.object_id AND a.band = b.band WHERE a.mjd < 60300 AND b.mjd > 60600
+SELECT COUNT(*) FROM detection a JOIN detection b ON a.object_id IS NOT DISTINCT FROM b.object_id
+SELECT o.object_id, s.n, d.mjd FROM object o, detection d, (SELECT object_id, COUNT(*) AS n FROM detection GROUP BY object_id) s WHERE s.object_id = o.object_id AND d.object_id = s.object_id AND s.n > 3
+SELECT t.object_id, d.mjd FROM (SELECT * FROM object ORDER BY flux DESC, object_id LIMIT 9) t LEFT JOIN detection d ON d.object_id = t.object_id
+
+-- Replicated and attached tables
+SELECT v.band, AVG(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id WHERE v.airmass < 1.5 GROUP BY v.band ORDER BY v.band
+SELECT o.class, v.band, COUNT(*) FROM visit v, object o, detection d WHERE v.visit_id = d.visit_id AND o.object_id = d.object_id GROUP BY 1, 2
+SELECT d.object_id, SUM(v.airmass) FROM detection d LEFT JOIN visit v USING (visit_id, band) GROUP BY d.object_id
+SELECT v.visit_id, COUNT(d.flux), COUNT(*), AVG(d.flux), MIN(d.mjd), SUM(d.detection_id) FROM visit v LEFT JOIN detection d ON v.visit_id = d.visit_id GROUP BY v.visit_id
+SELECT v.band, COUNT(*), COUNT(d.visit_id), SUM(COALESCE(d.flux, 1)), MAX(v.airmass) FROM visit v LEFT JOIN detection d ON v.visit_id = d.visit_id AND d.flux > 150 GROUP BY v.band
+SELECT v.visit_id FROM visit v LEFT JOIN detection d ON v.visit_id = d.visit_id WHERE d.detection_id IS NULL
+SELECT v.visit_id, d.detection_id FROM visit v FULL JOIN detection d ON v.visit_id = d.visit_id AND v.band = d.band
+SELECT v.visit_id, e.source_id FROM visit v FULL JOIN external e ON v.airmass * 10 > e.magnitude + 8
+SELECT COUNT(*) FROM visit NATURAL JOIN (SELECT visit_id, band, flux FROM detection) d
+SELECT a.visit_id, b.visit_id FROM visit a JOIN visit b ON a.band = b.band AND a.airmass < b.airmass
+SELECT t.name, o.flux FROM TAP_UPLOAD.targets t JOIN object o ON o.object_id = t.object_id
+SELECT t.name, d.mjd, v.band FROM tap_upload.TARGETS t LEFT JOIN detection d ON d.object_id = t.object_id LEFT JOIN visit v ON v.visit_id = d.visit_id
+SELECT t.name, v.visit_id FROM TAP_UPLOAD.targets t CROSS JOIN visit v WHERE t.dec > v.dec
+SELECT o.object_id, t.name FROM object o LEFT JOIN TAP_UPLOAD.targets t ON o.object_id = t.object_id
+SELECT o.flux, t.label FROM (VALUES (1152921504606846980, 'a'), (NULL, 'b'), (1152921504606846980, 'c')) t (id, label) JOIN object o ON o.object_id = t.id
+SELECT COUNT(*), COUNT(b.visit_id) FROM TAP_UPLOAD.targets t, visit a RIGHT JOIN visit b ON a.visit_id = b.visit_id + 20
+
+-- On other keys
+SELECT o.object_id, e.source_id FROM object o JOIN external e ON o.tract = e.source_id
+SELECT o.tract, COUNT(*), COUNT(e.source_id) FROM object o LEFT JOIN external e ON o.tract = e.source_id AND e.magnitude > 12 GROUP BY o.tract
+SELECT o.tract, COUNT(*) FROM object o FULL JOIN detection d ON o.tract = d.visit_id AND o.flags = 1 GROUP BY o.tract
+SELECT COUNT(*) FROM object o JOIN detection d ON o.object_id = d.object_id + 1
+SELECT COUNT(*) FROM object o JOIN external e ON FLOOR(e.magnitude) = o.tract + 5 JOIN detection d ON d.object_id = o.object_id
+SELECT COUNT(*) FROM object o JOIN external e ON o.flux < e.magnitude
+SELECT COUNT(*) FROM object o LEFT JOIN external e ON FALSE
+SELECT COUNT(*) FROM object a JOIN object b ON (a.tract = b.tract AND a.flags = 1) OR (a.tract = b.tract AND b.flags = 2)
+SELECT COUNT(*), COUNT(x.one) FROM object o LEFT JOIN (SELECT 1 AS one, source_id FROM external) x ON x.source_id = o.tract WHERE COALESCE(x.one, 0) < 2
+SELECT COUNT(*), COUNT(v.band) FROM object o LEFT JOIN (detection d JOIN visit v ON v.visit_id = d.visit_id AND v.band = 'g') ON o.object_id = d.object_id
+WITH s AS (SELECT tract, AVG(flux) AS mean FROM object GROUP BY tract), t (k, m) AS (SELECT * FROM s WHERE mean > 90) SELECT s.tract, t.m, u.mean FROM s JOIN t ON s.tract = t.k + 1 JOIN s u ON u.tract = t.k
+WITH s AS (SELECT object_id FROM object LIMIT 40) SELECT COUNT(*) FROM s a JOIN s b USING (object_id)

@@ -1,0 +1,55 @@
+-- Uncorrelated
+SELECT object_id, flux - (SELECT AVG(flux) FROM detection) FROM object WHERE flux > (SELECT AVG(flux) + STDDEV_SAMP(flux) FROM object)
+WITH s AS (SELECT AVG(flux) AS m, MAX(flux) AS x FROM object) SELECT (SELECT m FROM s), (SELECT x FROM s), (SELECT class FROM object WHERE flags > 100), (SELECT is_primary FROM object ORDER BY object_id LIMIT 1)
+SELECT object_id, CASE WHEN flags > 100 THEN (SELECT flux FROM detection) END FROM object
+= SELECT object_id, NULL FROM object
+SELECT COUNT(*) FROM object WHERE EXISTS (SELECT * FROM detection WHERE flux > 200) AND NOT EXISTS (SELECT 1 FROM visit WHERE airmass > 5)
+SELECT object_id FROM object WHERE object_id IN (SELECT object_id FROM detection WHERE flux > 200)
+SELECT object_id FROM object WHERE object_id IN (SELECT object_id FROM detection GROUP BY object_id HAVING COUNT(*) > 4)
+SELECT object_id FROM object WHERE object_id NOT IN (SELECT object_id FROM detection)
+SELECT detection_id FROM detection WHERE object_id NOT IN (SELECT object_id FROM object)
+SELECT object_id FROM object WHERE tract NOT IN (SELECT visit_id FROM visit WHERE airmass > 1.5)
+SELECT object_id FROM object WHERE tract NOT IN (SELECT visit_id FROM visit WHERE airmass > 5)
+SELECT visit_id FROM visit WHERE visit_id NOT IN (SELECT visit_id FROM detection WHERE visit_id IS NOT NULL)
+SELECT visit_id FROM visit WHERE visit_id IN (SELECT visit_id FROM detection WHERE flux > 250)
+SELECT name FROM TAP_UPLOAD.targets WHERE object_id IN (SELECT object_id FROM detection)
+SELECT mjd FROM detection WHERE object_id IN (SELECT object_id FROM TAP_UPLOAD.targets)
+SELECT object_id, tract IN (SELECT visit_id FROM detection WHERE flux > 250), tract NOT IN (SELECT source_id FROM external), 3 IN (SELECT source_id FROM external) FROM object
+SELECT object_id FROM object WHERE flags = 0 OR object_id IN (SELECT object_id FROM detection WHERE band = 'g')
+SELECT object_id, flux > ALL (SELECT flux FROM detection WHERE visit_id = 3), tract <= ANY (SELECT source_id FROM external WHERE source_id < 5), tract <> ANY (SELECT 3), flux = ALL (SELECT flux FROM object WHERE FALSE) FROM object
+SELECT detection_id FROM detection WHERE (visit_id, band) IN (SELECT visit_id, band FROM visit)
+SELECT detection_id FROM detection WHERE (visit_id, band) NOT IN (SELECT visit_id, band FROM visit WHERE band <> 'g')
+= SELECT detection_id FROM detection d WHERE NOT EXISTS (SELECT 1 FROM visit v WHERE band <> 'g' AND (d.visit_id = v.visit_id AND d.band = v.band) IS NOT FALSE)
+SELECT class, COUNT(*) / (SELECT COUNT(*) * 1e0 FROM object) FROM object GROUP BY class HAVING MAX(tract) IN (SELECT visit_id FROM visit)
+SELECT flux > (SELECT AVG(flux) FROM object) AS bright, SUM(flux - (SELECT MIN(flux) FROM object)) FROM object GROUP BY bright
+
+-- Correlated
+SELECT object_id FROM object o WHERE EXISTS (SELECT 1 FROM detection d WHERE d.object_id = o.object_id AND d.flux > o.flux)
+SELECT object_id FROM object o WHERE NOT EXISTS (SELECT * FROM detection d WHERE d.object_id = o.object_id AND d.mjd > 60500 AND o.flags > 1)
+SELECT visit_id FROM visit v WHERE NOT EXISTS (SELECT 1 FROM detection d WHERE d.visit_id = v.visit_id)
+SELECT object_id, (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id), (SELECT MAX(flux) + o.flags FROM detection WHERE object_id = o.object_id) FROM object o
+SELECT detection_id FROM detection d WHERE flux > (SELECT AVG(flux) FROM detection e WHERE e.object_id = d.object_id)
+SELECT object_id, (SELECT COUNT(*) FROM visit WHERE visit_id = o.tract HAVING COUNT(*) = 0), (SELECT band FROM visit WHERE visit_id = o.tract) FROM object o
+SELECT object_id, (SELECT band FROM detection d WHERE d.object_id = o.object_id ORDER BY mjd DESC LIMIT 1) FROM object o
+SELECT source_id, (SELECT COUNT(*) FROM external f WHERE f.magnitude < e.magnitude), (SELECT SUM(airmass * e.magnitude) FROM visit) FROM external e
+SELECT tract, (SELECT COUNT(*) FROM visit WHERE visit_id > o.tract OR o.tract IS NULL) FROM object o
+SELECT object_id, EXISTS (SELECT 1 FROM detection d WHERE d.object_id = o.object_id AND band = 'g'), tract IN (SELECT visit_id FROM detection d WHERE d.object_id = o.object_id) FROM object o
+SELECT object_id FROM object o WHERE tract NOT IN (SELECT visit_id FROM detection d WHERE d.object_id = o.object_id)
+SELECT object_id FROM object o WHERE flux > ALL (SELECT flux FROM detection d WHERE d.object_id = o.object_id)
+SELECT object_id FROM object o WHERE flags IN (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id)
+SELECT object_id FROM object o WHERE EXISTS (SELECT 1 FROM detection d WHERE d.object_id = o.object_id AND EXISTS (SELECT 1 FROM visit v WHERE v.visit_id = d.visit_id AND v.airmass * 5 > o.tract))
+SELECT visit_id, (SELECT MAX((SELECT COUNT(*) FROM external e WHERE e.source_id < w.visit_id + v.visit_id)) FROM visit w WHERE w.band = v.band) FROM visit v
+SELECT visit_id, (SELECT COUNT(*) FROM (SELECT tract FROM object WHERE tract < v.visit_id UNION SELECT v.visit_id) s) FROM visit v
+SELECT visit_id, (SELECT COUNT(e.source_id) + COUNT(*) FROM visit w LEFT JOIN external e ON e.source_id = w.visit_id + v.visit_id) FROM visit v
+= SELECT v.visit_id, COUNT(e.source_id) + COUNT(*) FROM visit v CROSS JOIN visit w LEFT JOIN external e ON e.source_id = w.visit_id + v.visit_id GROUP BY 1
+SELECT visit_id, (SELECT COUNT(*) FROM (SELECT * FROM visit WHERE visit_id < v.visit_id) a FULL JOIN (SELECT * FROM external WHERE source_id < 2 * v.visit_id) b ON a.visit_id = b.source_id) FROM visit v
+SELECT visit_id, (SELECT COUNT(*) FROM (SELECT class FROM object WHERE tract > v.visit_id GROUP BY ROLLUP (class)) s) FROM visit v
+= SELECT visit_id, 1 + (SELECT COUNT(*) FROM (SELECT DISTINCT class FROM object WHERE tract > v.visit_id) s) FROM visit v
+SELECT band, (SELECT COUNT(*) FROM visit v WHERE v.band = d.band), (SELECT COUNT(*) FROM visit v WHERE v.visit_id < MAX(d.visit_id)) FROM detection d GROUP BY band
+SELECT o.object_id, l.mjd FROM object o, LATERAL (SELECT mjd FROM detection d WHERE d.object_id = o.object_id ORDER BY mjd LIMIT 2 OFFSET 1) l
+SELECT v.visit_id, l.n, l.total FROM visit v LEFT JOIN LATERAL (SELECT COUNT(*) AS n, SUM(magnitude) + v.visit_id AS total FROM external WHERE source_id < v.visit_id) l ON TRUE
+SELECT v.visit_id, l.r FROM visit v JOIN LATERAL (SELECT RANK() OVER (ORDER BY ABS(w.airmass - v.airmass)) AS r FROM visit w WHERE w.band = v.band) l ON l.r < 3
+SELECT o.object_id, d.mjd FROM object o LEFT JOIN detection d ON d.object_id = o.object_id AND d.mjd = (SELECT MAX(mjd) FROM detection e WHERE e.object_id = o.object_id)
+= SELECT o.object_id, MAX(d.mjd) FROM object o LEFT JOIN detection d ON d.object_id = o.object_id GROUP BY 1
+SELECT a.visit_id, b.visit_id FROM visit a FULL JOIN visit b ON EXISTS (SELECT 1 FROM external WHERE source_id = 40 + a.visit_id + b.visit_id * 20)
+= SELECT a.visit_id, b.visit_id FROM visit a FULL JOIN visit b ON (40 + a.visit_id + b.visit_id * 20) % 3 = 0 AND 40 + a.visit_id + b.visit_id * 20 < 400

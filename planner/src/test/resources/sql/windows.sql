@@ -1,0 +1,15 @@
+SELECT detection_id, ROW_NUMBER() OVER w, flux - LAG(flux) OVER w, LEAD(flux, 2, 0) OVER w, AVG(flux) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM detection WINDOW w AS (PARTITION BY object_id ORDER BY mjd)
+SELECT object_id, MAX(step) FROM (SELECT object_id, mjd - LAG(mjd) OVER (PARTITION BY object_id, band ORDER BY mjd) AS step FROM detection) s GROUP BY object_id
+SELECT MEDIAN(step), COUNT(DISTINCT FLOOR(step)) FROM (SELECT mjd - LAG(mjd) OVER (PARTITION BY object_id ORDER BY mjd) AS step FROM detection) s
+SELECT * FROM (SELECT object_id, band, RANK() OVER (PARTITION BY object_id ORDER BY flux DESC) AS r FROM detection) s WHERE r = 1 AND band = 'g' AND object_id > 1152921504606847100
+SELECT object_id, DENSE_RANK() OVER (PARTITION BY class ORDER BY tract DESC NULLS FIRST), PERCENT_RANK() OVER (ORDER BY flux), CUME_DIST() OVER (ORDER BY flux), NTILE(7) OVER (ORDER BY object_id), SUM(flux) OVER () FROM object
+SELECT object_id, COUNT(*) OVER (ORDER BY tract RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING), SUM(flags) OVER (ORDER BY flux DESC RANGE 10 PRECEDING), COUNT(*) OVER (ORDER BY tract RANGE BETWEEN 1.5 PRECEDING AND CURRENT ROW) FROM object
+= SELECT object_id, COUNT(*) OVER (ORDER BY tract RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING), SUM(flags) OVER (ORDER BY flux DESC RANGE 10 PRECEDING), COUNT(*) OVER (ORDER BY tract RANGE 1 PRECEDING) FROM object
+SELECT object_id, COUNT(*) OVER (ORDER BY tract GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES), MIN(flux) OVER (ORDER BY object_id ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW) FROM object
+SELECT detection_id, FIRST_VALUE(flux) OVER w, LAST_VALUE(band) OVER w, NTH_VALUE(mjd, 2) OVER w, LAG(flux, -1) OVER w, LAG(flux) IGNORE NULLS OVER w FROM detection WINDOW w AS (PARTITION BY visit_id ORDER BY mjd)
+= SELECT detection_id, FIRST_VALUE(flux) OVER w, LAST_VALUE(band) OVER w, NTH_VALUE(mjd, 2) OVER w, LEAD(flux) OVER w, LAG(flux IGNORE NULLS) OVER w FROM detection WINDOW w AS (PARTITION BY visit_id ORDER BY mjd)
+SELECT detection_id, MEDIAN(flux) OVER (PARTITION BY object_id), COUNT(DISTINCT band) OVER (PARTITION BY object_id), SUM(flux) FILTER (WHERE band = 'g') OVER (PARTITION BY visit_id % 3) FROM detection
+SELECT class, tract, SUM(COUNT(*)) OVER (PARTITION BY class ORDER BY tract), RANK() OVER (ORDER BY COUNT(*) DESC) FROM object GROUP BY class, tract HAVING COUNT(*) > 2
+SELECT object_id FROM object QUALIFY ROW_NUMBER() OVER (PARTITION BY tract ORDER BY flux, object_id) <= 2 ORDER BY RANK() OVER (ORDER BY object_id DESC) LIMIT 5
+SELECT d.detection_id, d.flux - AVG(d.flux) OVER (PARTITION BY o.object_id), v.band FROM object o JOIN detection d USING (object_id) JOIN visit v USING (visit_id)
+SELECT DISTINCT band, MAX(airmass) OVER (PARTITION BY band) - (SELECT MIN(airmass) FROM visit) FROM visit
