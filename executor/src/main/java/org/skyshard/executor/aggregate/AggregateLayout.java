@@ -11,10 +11,14 @@ import org.skyshard.plan.PlanTypes;
 
 /** What the operators derive from an Aggregate node. Immutable. */
 final class AggregateLayout {
+    /** The cost of a counting sort and of reducing its runs, in scatter passes. */
+    private static final int SORT_PASS_COUNT = 4;
+
     private final Aggregate aggregate;
     private final List<DataType> keyTypes;
     private final List<StateDefinition> states = new ArrayList<>();
     private final int[] stateIndexes;
+    private final int scatterPassCount;
 
     AggregateLayout(PlanNode node) {
         aggregate = node.getAggregate();
@@ -28,6 +32,9 @@ final class AggregateLayout {
                 states.add(definitions.get(call));
             }
         }
+        scatterPassCount = states.stream()
+                .mapToInt(StateDefinition::estimateScatterPassCount)
+                .sum();
     }
 
     List<Integer> getKeyColumns() {
@@ -55,6 +62,16 @@ final class AggregateLayout {
 
     List<StateDefinition> getStates() {
         return states;
+    }
+
+    /** Returns false if the calls only count rows, and so gain nothing from runs. */
+    boolean readsArguments() {
+        return scatterPassCount > 0;
+    }
+
+    /** Returns true if sorting a batch by group costs less than updating the states row by row. */
+    boolean prefersRuns() {
+        return scatterPassCount >= SORT_PASS_COUNT;
     }
 
     /** Returns the call of an output column that is not a key. */

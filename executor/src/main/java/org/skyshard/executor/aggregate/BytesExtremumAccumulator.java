@@ -31,13 +31,11 @@ final class BytesExtremumAccumulator implements Accumulator {
     public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
         ColumnVector column = arguments.getFirst();
         rows.excludeNulls(column, valid);
-        int[] groupIds = grouping.getGroupIds();
-        int[] indexes = rows.getRows();
-        for (int i = 0; i < rows.getCount(); i++) {
-            if (Bitmaps.isSet(valid, i)) {
-                addValue(groupIds[i], OrderedBytes.encodeValue(column, indexes[i]));
+        grouping.visitPositions((group, position) -> {
+            if (Bitmaps.isSet(valid, position)) {
+                addValue(group, OrderedBytes.encodeValue(column, rows.getRow(position)));
             }
-        }
+        });
     }
 
     @Override

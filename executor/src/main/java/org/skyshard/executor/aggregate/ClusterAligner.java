@@ -27,17 +27,17 @@ public final class ClusterAligner implements AutoCloseable {
     private static final int MINIMUM_DIRECT_ROW_COUNT = 128;
 
     private final List<Integer> keyColumns;
-    private final BiConsumer<RowBatch, Segments> consumer;
+    private final BiConsumer<RowBatch, Clusters> consumer;
     private final BatchBuilder buffer;
     private final MemoryReservation memory;
     private final RowComparator comparator;
 
-    /** The consumer receives each batch with its clusters, as segments of the selected rows. */
+    /** The consumer receives each batch with its clusters. */
     public ClusterAligner(
             List<DataType> types,
             List<Integer> keyColumns,
             MemoryBudget budget,
-            BiConsumer<RowBatch, Segments> consumer) {
+            BiConsumer<RowBatch, Clusters> consumer) {
         this.keyColumns = keyColumns;
         this.consumer = consumer;
         buffer = new BatchBuilder(types);
@@ -51,7 +51,7 @@ public final class ClusterAligner implements AutoCloseable {
         Selection selection = batch.getSelection();
         RowBatch.Runs runs = keyColumns.size() == 1 ? batch.getRuns(keyColumns.getFirst()) : null;
         if (runs != null) {
-            consumer.accept(batch, Segments.selectRuns(runs, selection, batch.getRowCount()));
+            consumer.accept(batch, Clusters.createFromRuns(runs, selection, batch.getRowCount()));
             return;
         }
         if (buffer.getRowCount() >= Batch.TARGET_ROW_COUNT && !continuesCluster(batch)) {
@@ -67,7 +67,7 @@ public final class ClusterAligner implements AutoCloseable {
             finishFullBuffer();
             int[] offsets = new int[clusters.count() - 1];
             Arrays.setAll(offsets, index -> clusters.offsets()[index + 1] - start);
-            consumer.accept(
+            emitClusters(
                     new SubsetRowBatch(batch, selectPositions(batch, start, end)),
                     new Segments(offsets, offsets.length - 1));
             RowCopier.appendSubset(batch, selectPositions(batch, end, selection.getCount()), buffer);
@@ -79,7 +79,7 @@ public final class ClusterAligner implements AutoCloseable {
     public void finishInput() {
         if (buffer.getRowCount() > 0) {
             RowBatch batch = new PlainRowBatch(buffer.getBatch());
-            consumer.accept(batch, findClusters(batch));
+            emitClusters(batch, findClusters(batch));
             buffer.clear();
         }
     }
@@ -87,6 +87,12 @@ public final class ClusterAligner implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
+    }
+
+    private void emitClusters(RowBatch batch, Segments segments) {
+        consumer.accept(
+                batch,
+                Clusters.createFromSegments(segments, batch.getSelection().getRows()));
     }
 
     private void bufferSmallBatch(RowBatch batch) {

@@ -2,48 +2,68 @@ package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
 
 /**
- * The groups of a batch of whole clusters, numbered cluster by cluster.
+ * The groups of a batch of whole clusters, each of which is one run of positions.
  *
- * @param samplePositions one position of each group
- * @param groupRuns the groups of each cluster
+ * @param starts the first position of each group, whose row is selected
+ * @param ends the end of each group's positions
+ * @param clusterGroups the groups of each cluster
  */
-record ClusterGroups(Grouping grouping, int groupCount, int[] samplePositions, RowBatch.Runs groupRuns) {
-    static ClusterGroups createFromClusters(Segments clusters) {
-        int[] sequence = Indexes.createSequence(0, clusters.count() + 1);
-        return new ClusterGroups(
-                Grouping.createFromRuns(clusters.offsets(), sequence, clusters.count()),
-                clusters.count(),
-                clusters.offsets(),
-                new RowBatch.Runs(sequence, clusters.count()));
+record ClusterGroups(
+        InputRows rows, Grouping grouping, int[] starts, int[] ends, int count, RowBatch.Runs clusterGroups) {
+    static ClusterGroups createFromClusters(RowBatch batch, Clusters clusters) {
+        int count = clusters.getCount();
+        InputRows rows = InputRows.createForRuns(batch);
+        int[] offsets = clusters.segments().offsets();
+        int[] starts = rows.isDense() ? clusters.firstRows() : offsets;
+        int[] ends = rows.isDense() ? clusters.endRows() : Arrays.copyOfRange(offsets, 1, count + 1);
+        int[] sequence = Indexes.createSequence(0, count + 1);
+        Grouping grouping = Grouping.createFromRuns(rows.getCount(), starts, ends, sequence, count);
+        return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count));
     }
 
-    /** Divides each cluster by the IDs of the other keys, which it overwrites with group IDs. */
-    static ClusterGroups createFromSubkeys(Segments clusters, int[] ids, int subkeyCount) {
-        int[] latestGroups = new int[subkeyCount];
-        Arrays.fill(latestGroups, -1);
-        int[] samplePositions = new int[clusters.getPositionCount()];
-        int[] groupOffsets = new int[clusters.count() + 1];
-        int groupCount = 0;
-        for (int cluster = 0; cluster < clusters.count(); cluster++) {
-            int firstGroup = groupCount;
-            int end = clusters.offsets()[cluster + 1];
-            for (int i = clusters.offsets()[cluster]; i < end; i++) {
-                int latest = latestGroups[ids[i]];
-                int newMask = latest - firstGroup >> 31;
-                int group = latest & ~newMask | groupCount & newMask;
-                latestGroups[ids[i]] = group;
-                ids[i] = group;
-                samplePositions[group] = i;
-                groupCount -= newMask;
-            }
-            groupOffsets[cluster + 1] = groupCount;
+    static ClusterGroups createFromDivision(ClusterDivider.Division division) {
+        Segments segments = division.segments();
+        int[] starts = new int[segments.count()];
+        int[] ends = new int[segments.count()];
+        for (int segment = 0; segment < segments.count(); segment++) {
+            starts[division.segmentGroups()[segment]] = segments.offsets()[segment];
+            ends[division.segmentGroups()[segment]] = segments.offsets()[segment + 1];
         }
         return new ClusterGroups(
-                Grouping.createFromIds(ids, clusters.getPositionCount()),
-                groupCount,
-                samplePositions,
-                new RowBatch.Runs(groupOffsets, clusters.count()));
+                InputRows.createFromList(division.rows(), segments.getPositionCount()),
+                Grouping.createFromSegments(segments, division.segmentGroups()),
+                starts,
+                ends,
+                segments.count(),
+                division.clusterGroups());
+    }
+
+    /** Returns the number of positions of the selected groups. */
+    int countPositions(Selection groups) {
+        int[] indexes = groups.getRows();
+        int positionCount = 0;
+        for (int i = 0; i < groups.getCount(); i++) {
+            positionCount += ends[indexes[i]] - starts[indexes[i]];
+        }
+        return positionCount;
+    }
+
+    /** Writes the rows of one selected group after another, and returns the segment of each. */
+    Segments listRows(Selection groups, long[] selectedRows, int[] output) {
+        int[] indexes = groups.getRows();
+        int[] offsets = new int[groups.getCount() + 1];
+        int end = 0;
+        for (int i = 0; i < groups.getCount(); i++) {
+            for (int position = starts[indexes[i]]; position < ends[indexes[i]]; position++) {
+                int row = rows.getRow(position);
+                output[end] = row;
+                end += (int) (selectedRows[row >>> 6] >>> row) & 1;
+            }
+            offsets[i + 1] = end;
+        }
+        return new Segments(offsets, groups.getCount());
     }
 }

@@ -1,29 +1,33 @@
 package org.skyshard.executor.aggregate;
 
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.operator.SubsetRowBatch;
+import org.skyshard.plan.AggregateCall;
 
 /** The groups of a batch of whole clusters. It reads the input batch, and is valid as long as that is. */
 final class ClusteredResultBatch extends ResultBatch {
+    /** Up to this share of the rows, listing those of the requested groups costs less than aggregating all. */
+    private static final double MAXIMUM_SUBSET_FRACTION = 0.15;
+
     private final AggregateLayout layout;
     private final int clusteredColumn;
     private final RowBatch input;
-    private final InputRows inputRows;
     private final ClusterGroups groups;
     private final Accumulator[] accumulators;
 
-    ClusteredResultBatch(
-            AggregateLayout layout, int clusteredColumn, RowBatch input, InputRows inputRows, ClusterGroups groups) {
-        super(groups.groupCount(), layout.getOutputColumnCount());
+    ClusteredResultBatch(AggregateLayout layout, int clusteredColumn, RowBatch input, ClusterGroups groups) {
+        super(groups.count(), layout.getOutputColumnCount());
         this.layout = layout;
         this.clusteredColumn = clusteredColumn;
         this.input = input;
-        this.inputRows = inputRows;
         this.groups = groups;
         accumulators = new Accumulator[layout.getStates().size()];
     }
@@ -32,7 +36,7 @@ final class ClusteredResultBatch extends ResultBatch {
     public @Nullable Runs getRuns(int index) {
         boolean clustered =
                 index < layout.getKeyCount() && layout.getKeyColumns().get(index) == clusteredColumn;
-        return clustered ? groups.groupRuns() : null;
+        return clustered ? groups.clusterGroups() : null;
     }
 
     @Override
@@ -41,18 +45,37 @@ final class ClusteredResultBatch extends ResultBatch {
             return gatherKeys(layout.getKeyColumns().get(index), rows);
         }
         int state = layout.getStateIndex(index);
+        StateDefinition definition = layout.getStates().get(state);
         if (accumulators[state] == null) {
-            StateDefinition definition = layout.getStates().get(state);
-            accumulators[state] = definition.createAccumulator(groups.groupCount());
-            definition.addRows(accumulators[state], input, inputRows, groups.grouping());
+            int positionCount = rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
+            if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
+                return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
+            }
+            accumulators[state] = definition.createAccumulator(groups.count());
+            definition.addRows(accumulators[state], input, groups.rows(), groups.grouping());
         }
         return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
     }
 
+    /** Reads only the rows of some groups, so that even the argument's expression is not evaluated for the others. */
+    private ColumnVector aggregateSubset(
+            StateDefinition definition, AggregateCall call, Selection subset, int positionCount) {
+        int[] rows = new int[positionCount];
+        Segments segments = groups.listRows(subset, input.getSelection().getBitmap(), rows);
+        long[] bitmap = Bitmaps.allocate(input.getRowCount());
+        for (int i = 0; i < segments.getPositionCount(); i++) {
+            Bitmaps.set(bitmap, rows[i]);
+        }
+        RowBatch batch = new SubsetRowBatch(input, new RowSelection().setBitmap(bitmap, input.getRowCount()));
+        return definition.aggregateSegments(call, batch, rows, segments);
+    }
+
     private ColumnVector gatherKeys(int column, Selection rows) {
         int count = rows.getCount();
-        int[] positions = Indexes.gatherElements(groups.samplePositions(), rows.getRows(), count);
-        int[] sampleRows = Indexes.gatherElements(inputRows.getRows(), positions, count);
+        int[] positions = Indexes.gatherElements(groups.starts(), rows.getRows(), count);
+        int[] sampleRows = groups.rows().isDense()
+                ? positions
+                : Indexes.gatherElements(groups.rows().getRows(), positions, count);
         ColumnVector keys = Vectors.gather(input.getColumn(column), sampleRows, count);
         // Adding zero turns -0.0 into 0.0.
         for (int i = 0; keys instanceof DoubleColumn(double[] values) && i < count; i++) {

@@ -135,12 +135,12 @@ final class DistinctAccumulator implements Accumulator {
             newGroups[index] = groupIds[row];
             index += entryIds[row] == firstNewEntry + index ? 1 : 0;
         }
-        InputRows newRows = new InputRows(rows, newCount);
+        InputRows newRows = InputRows.createFromList(rows, newCount);
         delegate.addRows(
                 batch.columns().subList(0, argumentTypes.size()),
                 newRows,
-                Grouping.createFromIds(newGroups, newCount),
-                newRows.createFullBitmap());
+                Grouping.createFromIds(newGroups, newCount, capacity),
+                newRows.createValidBitmap());
         entryIndex = null;
     }
 

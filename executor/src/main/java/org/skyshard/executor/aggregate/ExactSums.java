@@ -14,6 +14,8 @@ final class ExactSums {
     /** Centers one limb on the most common magnitudes, 2^-25 to 2^25. */
     private static final int VALUE_ORIGIN = -25;
 
+    private static final int MINIMUM_MEAN_RUN_LENGTH = 12;
+    private static final int SPARSE_DIGITS_PER_WORD = 6;
     private static final long[][] NO_LIMBS = {};
 
     private final int origin;
@@ -38,25 +40,33 @@ final class ExactSums {
     }
 
     void addValues(Addends addends, Grouping grouping) {
-        for (int index = 0; index < addends.getComponentCount(); index++) {
-            double[] values = addends.getComponent(index);
-            if (Double.isFinite(addends.getBound(index))) {
-                addRegularValues(values, addends.getBound(index), grouping);
-            } else {
-                int[] groupIds = grouping.getGroupIds();
-                for (int i = 0; i < grouping.getCount(); i++) {
-                    addProduct(groupIds[i], values[i], 1);
-                }
-            }
+        double[] values = addends.values();
+        if (Double.isFinite(addends.bound())) {
+            addTerms(SumKernels.Term.VALUE, values, values, addends.bound(), addends.unitExponent(), grouping);
+        } else {
+            grouping.visitPositions((group, position) -> addProduct(group, values[position], 1));
         }
     }
 
     void addProducts(Addends left, Addends right, Grouping grouping) {
-        for (int leftIndex = 0; leftIndex < left.getComponentCount(); leftIndex++) {
-            for (int rightIndex = 0; rightIndex < right.getComponentCount(); rightIndex++) {
-                double bound = left.getBound(leftIndex) * right.getBound(rightIndex);
-                addProducts(left.getComponent(leftIndex), right.getComponent(rightIndex), bound, grouping);
-            }
+        double bound = left.bound() * right.bound();
+        if (!Double.isFinite(bound)) {
+            grouping.visitPositions(
+                    (group, position) -> addProduct(group, left.values()[position], right.values()[position]));
+            return;
+        }
+        int unitExponent = left.unitExponent() + right.unitExponent();
+        // The last bit of a rounded product is at most 52 bits below its first.
+        int roundedUnitExponent = Math.max(unitExponent, left.minimumExponent() + right.minimumExponent() - 52);
+        addTerms(SumKernels.Term.PRODUCT, left.values(), right.values(), bound, roundedUnitExponent, grouping);
+        if (bound > 0 && left.precision() + right.precision() > Double.PRECISION) {
+            addTerms(
+                    SumKernels.Term.PRODUCT_ERROR,
+                    left.values(),
+                    right.values(),
+                    Math.ulp(bound),
+                    unitExponent,
+                    grouping);
         }
     }
 
@@ -99,53 +109,88 @@ final class ExactSums {
         return WideNumbers.gatherLimbs(limbs, origin + LIMB_BITS * firstLimb, groups, count);
     }
 
-    private void addProducts(double[] left, double[] right, double bound, Grouping grouping) {
-        int count = grouping.getCount();
-        if (Double.isFinite(bound)) {
-            Workspace workspace = Workspace.getInstance(count);
-            double errorBound =
-                    ValueKernels.multiplyExactly(left, right, count, workspace.products, workspace.productErrors);
-            addRegularValues(workspace.products, bound, grouping);
-            addRegularValues(workspace.productErrors, errorBound, grouping);
+    /** The terms are multiples of 2^unitExponent, of magnitude at most {@code bound}. */
+    private void addTerms(
+            SumKernels.Term term, double[] left, double[] right, double bound, int unitExponent, Grouping grouping) {
+        if (bound == 0) {
             return;
         }
-        int[] groupIds = grouping.getGroupIds();
-        for (int i = 0; i < count; i++) {
-            addProduct(groupIds[i], left[i], right[i]);
+        int count = grouping.getCount();
+        Workspace workspace = Workspace.getInstance(count);
+        int topLimb = getLimbIndex(Math.getExponent(bound));
+        int limbCount = topLimb - getLimbIndex(unitExponent) + 1;
+        boolean longRuns = grouping.hasRuns() && grouping.getRunCount() <= count / MINIMUM_MEAN_RUN_LENGTH;
+        if (longRuns && limbCount <= SumKernels.RUN_LIMB_COUNT) {
+            SumKernels.sumRuns(term, left, right, origin + LIMB_BITS * topLimb, grouping, workspace.digits);
+            for (int index = 0; index < limbCount; index++) {
+                addRunSums(topLimb - index, workspace.digits, index, grouping);
+            }
+        } else if (term == SumKernels.Term.VALUE) {
+            addLimbByLimb(left, bound, grouping, workspace);
+        } else {
+            SumKernels.multiplyValues(term, left, right, count, workspace.residuals);
+            addLimbByLimb(workspace.residuals, bound, grouping, workspace);
         }
     }
 
     /** Extracts one limb from all values in each pass, from the most significant down, until nothing remains. */
-    private void addRegularValues(double[] values, double magnitudeBound, Grouping grouping) {
+    private void addLimbByLimb(double[] values, double magnitudeBound, Grouping grouping, Workspace workspace) {
         int count = grouping.getCount();
-        Workspace workspace = Workspace.getInstance(count);
+        long[] digits = workspace.digits;
         double[] remaining = values;
         for (double bound = magnitudeBound; bound != 0; remaining = workspace.residuals) {
-            int limbIndex = Math.floorDiv(Math.getExponent(bound) - origin, LIMB_BITS);
-            int exponent = origin + LIMB_BITS * limbIndex;
-            bound = ValueKernels.splitValues(
-                    remaining, count, exponent, workspace.residuals, workspace.digits, grouping.hasRuns());
+            int limbIndex = getLimbIndex(Math.getExponent(bound));
+            bound = SumKernels.splitValues(
+                    remaining, count, origin + LIMB_BITS * limbIndex, workspace.residuals, digits);
             if (grouping.hasRuns()) {
-                addRunDigits(limbIndex, workspace.digits, grouping);
+                addRunDigits(limbIndex, digits, grouping);
+            } else if (Long.bitCount(SumKernels.findNonzeroDigits(digits, 0)) <= SPARSE_DIGITS_PER_WORD) {
+                addSparseDigits(limbIndex, digits, grouping.getGroupIds(), count);
             } else {
-                addRowDigits(limbIndex, workspace.digits, grouping.getGroupIds(), count);
+                addRowDigits(limbIndex, digits, grouping.getGroupIds(), count);
             }
         }
     }
 
-    private void addRunDigits(int limbIndex, long[] runningSums, Grouping grouping) {
+    private void addRunSums(int limbIndex, long[] sums, int offset, Grouping grouping) {
         long[] limb = getLimb(limbIndex);
-        int[] offsets = grouping.getRunOffsets();
         int[] groups = grouping.getRunGroups();
         for (int run = 0; run < grouping.getRunCount(); run++) {
-            addDigit(limb, limbIndex, groups[run], ValueKernels.sumRange(runningSums, offsets[run], offsets[run + 1]));
+            addDigit(limb, limbIndex, groups[run], sums[SumKernels.RUN_LIMB_COUNT * run + offset]);
+        }
+    }
+
+    /** Takes differences of prefix sums, which may wrap around, so short and overlapping runs need no branch. */
+    private void addRunDigits(int limbIndex, long[] digits, Grouping grouping) {
+        long prefixSum = 0;
+        for (int i = 0; i <= grouping.getCount(); i++) {
+            long digit = digits[i];
+            digits[i] = prefixSum;
+            prefixSum += digit;
+        }
+        long[] limb = getLimb(limbIndex);
+        int[] starts = grouping.getRunStarts();
+        int[] ends = grouping.getRunEnds();
+        int[] groups = grouping.getRunGroups();
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            addDigit(limb, limbIndex, groups[run], digits[ends[run]] - digits[starts[run]]);
+        }
+    }
+
+    private void addSparseDigits(int limbIndex, long[] digits, int[] groupIds, int count) {
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = SumKernels.findNonzeroDigits(digits, start) & -1L >>> Math.max(0, start + Long.SIZE - count);
+            for (; bits != 0; bits &= bits - 1) {
+                int i = start + Long.numberOfTrailingZeros(bits);
+                addDigit(getLimb(limbIndex), limbIndex, groupIds[i], digits[i]);
+            }
         }
     }
 
     private void addRowDigits(int limbIndex, long[] digits, int[] groupIds, int count) {
         long[] limb = getLimb(limbIndex);
         for (int i = 0; i < count; i++) {
-            addDigit(limb, limbIndex, groupIds[i], digits[i + ValueKernels.LANES]);
+            addDigit(limb, limbIndex, groupIds[i], digits[i]);
         }
     }
 
@@ -165,7 +210,7 @@ final class ExactSums {
     }
 
     private void addInteger(int group, long value, int exponent) {
-        int limbIndex = Math.floorDiv(exponent - origin, LIMB_BITS);
+        int limbIndex = getLimbIndex(exponent);
         int shift = Math.floorMod(exponent - origin, LIMB_BITS);
         addNonzeroDigit(limbIndex, group, value << shift & LIMB_MASK);
         addNonzeroDigit(limbIndex + 1, group, value >> LIMB_BITS - shift);
@@ -185,6 +230,10 @@ final class ExactSums {
             limb[group] = sum & LIMB_MASK;
             addNonzeroDigit(limbIndex + 1, group, sum >> LIMB_BITS);
         }
+    }
+
+    private int getLimbIndex(int exponent) {
+        return Math.floorDiv(exponent - origin, LIMB_BITS);
     }
 
     private long[] getLimb(int limbIndex) {

@@ -44,7 +44,8 @@ final class ExtremumAccumulator implements Accumulator {
         OrderedKeys.gatherKeys(arguments.getFirst(), rows, workspace.keys, valid);
         counts.addPositions(grouping, valid);
         for (int index = 0; index < maxima.length; index++) {
-            ValueKernels.maskKeys(workspace.keys, rows.getCount(), valid, inversions[index], workspace.digits);
+            KeyKernels.maskKeys(
+                    workspace.keys, rows.getCount(), valid, inversions[index], Long.MIN_VALUE, workspace.digits);
             grouping.addMaxima(workspace.digits, maxima[index]);
         }
     }

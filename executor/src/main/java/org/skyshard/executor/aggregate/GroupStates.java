@@ -18,11 +18,14 @@ import org.skyshard.executor.spill.RowCopier;
 /** A hash table of groups with their accumulators, in memory. */
 final class GroupStates {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
+    /** The mean rows of a group in a batch from which sorting them into runs can pay. */
+    private static final int MINIMUM_SORTED_GROUP_SIZE = 16;
 
     private final AggregateLayout layout;
     private final GroupTable table;
     private final Accumulator[] accumulators;
     private int[] groupIds = new int[0];
+    private int[] groupedRows = new int[0];
     private int capacity = 1;
     private long rowCount;
 
@@ -52,26 +55,48 @@ final class GroupStates {
     }
 
     void addRows(RowBatch batch) {
-        InputRows rows = new InputRows(batch.getSelection(), batch.getRowCount());
-        Grouping grouping = assignGroups(batch, layout.getKeyColumns(), rows);
-        for (int state = 0; state < accumulators.length; state++) {
-            layout.getStates().get(state).addRows(accumulators[state], batch, rows, grouping);
+        int count = batch.getSelection().getCount();
+        rowCount += count;
+        if (layout.getKeyCount() == 0) {
+            InputRows rows = InputRows.createForRuns(batch);
+            addRows(batch, rows, Grouping.createSingleGroup(rows.getCount()));
+            return;
+        }
+        CodeBitmaps codes = layout.readsArguments() ? CodeBitmaps.divideRows(batch, layout.getKeyColumns()) : null;
+        if (codes != null) {
+            int[] groups = codes.insertKeys(batch, layout.getKeyColumns(), table);
+            reserveCapacity(count);
+            Segments segments = codes.concatenateRows(groupedRows);
+            addRows(batch, InputRows.createFromList(groupedRows, count), Grouping.createFromSegments(segments, groups));
+            return;
+        }
+        assignGroups(batch, layout.getKeyColumns());
+        int groupCount = table.getGroupCount();
+        if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
+            Segments segments =
+                    Segments.sortByIds(batch.getSelection().getRows(), groupIds, count, groupCount, groupedRows);
+            Grouping grouping = Grouping.createFromSegments(segments, Indexes.createSequence(0, groupCount));
+            addRows(batch, InputRows.createFromList(groupedRows, count), grouping);
+        } else {
+            InputRows rows = InputRows.createFromSelection(batch.getSelection(), batch.getRowCount());
+            addRows(batch, rows, Grouping.createFromIds(groupIds, count, groupCount));
         }
     }
 
     /** Merges rows that {@link #writeStates} produced. */
     void mergeStates(RowBatch batch) {
-        InputRows rows = new InputRows(batch.getSelection(), batch.getRowCount());
+        int count = batch.getSelection().getCount();
+        rowCount += count;
         List<Integer> keyColumns =
                 IntStream.range(0, layout.getKeyCount()).boxed().toList();
-        int[] groups = assignGroups(batch, keyColumns, rows).getGroupIds();
-        int[] indexes = rows.getRows();
+        assignGroups(batch, keyColumns);
+        int[] indexes = batch.getSelection().getRows();
         for (int state = 0; state < accumulators.length; state++) {
             int column = layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex();
             StateReader reader = new StateReader((BytesColumn) batch.getColumn(column));
-            for (int i = 0; i < rows.getCount(); i++) {
+            for (int i = 0; i < count; i++) {
                 reader.seekRow(indexes[i]);
-                accumulators[state].mergeState(groups[i], reader);
+                accumulators[state].mergeState(groupIds[i], reader);
             }
         }
     }
@@ -115,23 +140,31 @@ final class GroupStates {
         }
     }
 
-    private Grouping assignGroups(RowBatch batch, List<Integer> keyColumns, InputRows rows) {
-        int count = rows.getCount();
-        rowCount += count;
-        if (keyColumns.isEmpty()) {
-            return Grouping.createSingleGroup(count);
+    private void addRows(RowBatch batch, InputRows rows, Grouping grouping) {
+        for (int state = 0; state < accumulators.length; state++) {
+            layout.getStates().get(state).addRows(accumulators[state], batch, rows, grouping);
         }
-        if (groupIds.length < count) {
-            groupIds = new int[count + count / 4];
+    }
+
+    private void assignGroups(RowBatch batch, List<Integer> keyColumns) {
+        Selection selection = batch.getSelection();
+        reserveCapacity(selection.getCount());
+        table.insertRows(RowCopier.viewColumns(batch, keyColumns), selection.getRows(), selection.getCount(), groupIds);
+        reserveCapacity(0);
+    }
+
+    /** Makes room for the rows of a batch, and for the table's groups. */
+    private void reserveCapacity(int batchRowCount) {
+        if (groupIds.length < batchRowCount) {
+            groupIds = new int[batchRowCount + batchRowCount / 4];
+            groupedRows = new int[groupIds.length + Workspace.PADDING];
         }
-        table.insertRows(RowCopier.viewColumns(batch, keyColumns), rows.getRows(), count, groupIds);
         if (table.getGroupCount() > capacity) {
             capacity = Math.max(table.getGroupCount(), capacity + capacity / 2);
             for (Accumulator accumulator : accumulators) {
                 accumulator.resize(capacity);
             }
         }
-        return Grouping.createFromIds(groupIds, count);
     }
 
     private Batch buildStateBatch(int firstGroup, int count, StateWriter[] writers) {

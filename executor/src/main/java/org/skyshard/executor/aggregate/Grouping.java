@@ -6,7 +6,9 @@ import org.skyshard.common.vector.Bitmaps;
 
 /**
  * Assigns the positions of {@link InputRows} to groups: either one group ID for each position, or one for each run of
- * consecutive positions. Runs are much faster, because accumulators reduce them with vector instructions.
+ * consecutive positions. Runs are much faster, because accumulators reduce them with vector instructions. A position
+ * outside every run must be invalid. Runs may overlap only for {@linkplain StateDefinition#isCombinable combinable}
+ * states.
  */
 final class Grouping {
     /** The number of digits whose sum cannot overflow a limb of {@link ExactSums}. */
@@ -15,44 +17,61 @@ final class Grouping {
     private static final int[] NO_RUNS = {};
 
     private final int count;
-    private final int[] runOffsets;
+    private final int[] runStarts;
+    private final int[] runEnds;
     private final int[] runGroups;
     private final int runCount;
     private int @Nullable [] groupIds;
+    private int groupCount = Integer.MAX_VALUE;
+    /** The number of positions of each group. */
+    private int @Nullable [] groupSizes;
 
-    private Grouping(int count, int[] runOffsets, int[] runGroups, int runCount, int @Nullable [] groupIds) {
+    private Grouping(int count, int[] runStarts, int[] runEnds, int[] runGroups, int runCount) {
         this.count = count;
-        this.runOffsets = runOffsets;
+        this.runStarts = runStarts;
+        this.runEnds = runEnds;
         this.runGroups = runGroups;
         this.runCount = runCount;
-        this.groupIds = groupIds;
     }
 
-    static Grouping createFromIds(int[] groupIds, int count) {
-        return new Grouping(count, NO_RUNS, NO_RUNS, 0, groupIds);
+    /** The first {@code count} IDs are below {@code groupCount}. */
+    static Grouping createFromIds(int[] groupIds, int count, int groupCount) {
+        Grouping grouping = new Grouping(count, NO_RUNS, NO_RUNS, NO_RUNS, 0);
+        grouping.groupIds = groupIds;
+        grouping.groupCount = groupCount;
+        return grouping;
     }
 
     static Grouping createSingleGroup(int count) {
-        return createFromRuns(new int[] {0, count}, new int[1], 1);
+        return createFromRuns(count, new int[1], new int[] {count}, new int[1], 1);
     }
 
-    /** Positions {@code [offsets[i], offsets[i + 1])} belong to {@code groups[i]}; {@code offsets[0]} is 0. */
-    static Grouping createFromRuns(int[] offsets, int[] groups, int runCount) {
-        int count = offsets[runCount];
-        if (count <= MAXIMUM_RUN_LENGTH) {
-            return new Grouping(count, offsets, groups, runCount, null);
+    static Grouping createFromSegments(Segments segments, int[] groups) {
+        int[] ends = Arrays.copyOfRange(segments.offsets(), 1, segments.count() + 1);
+        return createFromRuns(segments.getPositionCount(), segments.offsets(), ends, groups, segments.count());
+    }
+
+    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. Starts are ascending. */
+    static Grouping createFromRuns(int count, int[] starts, int[] ends, int[] groups, int runCount) {
+        int splitCapacity = runCount;
+        for (int run = 0; count > MAXIMUM_RUN_LENGTH && run < runCount; run++) {
+            splitCapacity += Math.max(0, ends[run] - starts[run] - 1) / MAXIMUM_RUN_LENGTH;
         }
-        int[] splitOffsets = new int[runCount + count / MAXIMUM_RUN_LENGTH + 1];
-        int[] splitGroups = new int[splitOffsets.length];
+        if (splitCapacity == runCount) {
+            return new Grouping(count, starts, ends, groups, runCount);
+        }
+        int[] splitStarts = new int[splitCapacity];
+        int[] splitEnds = new int[splitCapacity];
+        int[] splitGroups = new int[splitCapacity];
         int splitCount = 0;
         for (int run = 0; run < runCount; run++) {
-            for (int start = offsets[run]; start < offsets[run + 1]; start += MAXIMUM_RUN_LENGTH) {
-                splitOffsets[splitCount] = start;
+            for (int start = starts[run]; start < ends[run]; start += MAXIMUM_RUN_LENGTH) {
+                splitStarts[splitCount] = start;
+                splitEnds[splitCount] = Math.min(ends[run], start + MAXIMUM_RUN_LENGTH);
                 splitGroups[splitCount++] = groups[run];
             }
         }
-        splitOffsets[splitCount] = count;
-        return new Grouping(count, splitOffsets, splitGroups, splitCount, null);
+        return new Grouping(count, splitStarts, splitEnds, splitGroups, splitCount);
     }
 
     int getCount() {
@@ -67,41 +86,67 @@ final class Grouping {
         return runCount;
     }
 
-    int[] getRunOffsets() {
-        return runOffsets;
+    int[] getRunStarts() {
+        return runStarts;
+    }
+
+    int[] getRunEnds() {
+        return runEnds;
     }
 
     int[] getRunGroups() {
         return runGroups;
     }
 
-    /** Returns the group of each position. */
+    /** Returns the group of each position, unless runs overlap. */
     int[] getGroupIds() {
         if (groupIds == null) {
             int[] expanded = new int[count];
             for (int run = 0; run < runCount; run++) {
-                Arrays.fill(expanded, runOffsets[run], runOffsets[run + 1], runGroups[run]);
+                Arrays.fill(expanded, runStarts[run], runEnds[run], runGroups[run]);
             }
             groupIds = expanded;
         }
         return groupIds;
     }
 
+    /** Visits every pair of a group and one of its positions. For the rare paths. */
+    void visitPositions(PositionVisitor visitor) {
+        for (int run = 0; run < runCount; run++) {
+            for (int i = runStarts[run]; i < runEnds[run]; i++) {
+                visitor.visitPosition(runGroups[run], i);
+            }
+        }
+        for (int i = 0; !hasRuns() && i < count; i++) {
+            visitor.visitPosition(getGroupIds()[i], i);
+        }
+    }
+
     /** Adds to each group's count the number of its positions that are set in {@code valid}. */
     void addCounts(long[] valid, long[] counts) {
-        if (!hasRuns()) {
-            int[] ids = getGroupIds();
-            for (int i = 0; i < count; i++) {
-                counts[ids[i]] += valid[i >>> 6] >>> i & 1;
+        if (hasRuns() && count > 0) {
+            BitRanks ranks = new BitRanks(valid, count);
+            for (int run = 0; run < runCount; run++) {
+                counts[runGroups[run]] += ranks.countBefore(runEnds[run]) - ranks.countBefore(runStarts[run]);
             }
             return;
         }
-        int[] wordRanks = rankWords(valid, count);
-        int previousRank = 0;
-        for (int run = 0; run < runCount; run++) {
-            int rank = countBitsBefore(valid, wordRanks, runOffsets[run + 1]);
-            counts[runGroups[run]] += rank - previousRank;
-            previousRank = rank;
+        int[] ids = getGroupIds();
+        if (groupCount > count / 2) {
+            for (int i = 0; i < count; i++) {
+                counts[ids[i]]++;
+            }
+        } else {
+            int[] sizes = getGroupSizes();
+            for (int group = 0; group < sizes.length; group++) {
+                counts[group] += sizes[group];
+            }
+        }
+        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
+            long invalid = ~valid[word] & -1L >>> Math.max(0, (word + 1 << 6) - count);
+            for (; invalid != 0; invalid &= invalid - 1) {
+                counts[ids[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
+            }
         }
     }
 
@@ -109,28 +154,28 @@ final class Grouping {
     void addMaxima(long[] keys, long[] maxima) {
         if (hasRuns()) {
             for (int run = 0; run < runCount; run++) {
-                long maximum = ValueKernels.findMaximum(keys, runOffsets[run], runOffsets[run + 1]);
+                long maximum = KeyKernels.findMaximum(keys, runStarts[run], runEnds[run]);
                 maxima[runGroups[run]] = Math.max(maxima[runGroups[run]], maximum);
             }
             return;
         }
         int[] ids = getGroupIds();
         for (int i = 0; i < count; i++) {
-            maxima[ids[i]] = Math.max(maxima[ids[i]], keys[i]);
+            if (keys[i] > maxima[ids[i]]) {
+                maxima[ids[i]] = keys[i];
+            }
         }
     }
 
-    /** Returns, for each word of a bitmap of {@code bitCount} bits, the number of set bits in the preceding words. */
-    static int[] rankWords(long[] bits, int bitCount) {
-        int[] ranks = new int[Bitmaps.getWordCount(bitCount) + 1];
-        for (int word = 1; word < ranks.length; word++) {
-            ranks[word] = ranks[word - 1] + Long.bitCount(bits[word - 1]);
+    private int[] getGroupSizes() {
+        if (groupSizes == null) {
+            groupSizes = Indexes.countOccurrences(getGroupIds(), count, groupCount);
         }
-        return ranks;
+        return groupSizes;
     }
 
-    /** Returns the number of set bits at indexes below {@code end}. */
-    static int countBitsBefore(long[] bits, int[] wordRanks, int end) {
-        return end == 0 ? 0 : wordRanks[end - 1 >>> 6] + Long.bitCount(bits[end - 1 >>> 6] << -end);
+    @FunctionalInterface
+    interface PositionVisitor {
+        void visitPosition(int group, int position);
     }
 }

@@ -33,4 +33,13 @@ public final class Indexes {
         }
         return gathered;
     }
+
+    /** Returns how often each ID below {@code idCount} occurs among the first {@code count}. */
+    static int[] countOccurrences(int[] ids, int count, int idCount) {
+        int[] occurrences = new int[idCount];
+        for (int i = 0; i < count; i++) {
+            occurrences[ids[i]]++;
+        }
+        return occurrences;
+    }
 }

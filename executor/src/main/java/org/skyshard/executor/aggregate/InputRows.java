@@ -13,6 +13,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -20,24 +21,46 @@ import org.skyshard.executor.operator.Selection;
  * on arrays and bitmaps that are indexed by position.
  */
 final class InputRows {
+    /** From this fraction of selected rows on, processing the others too costs less than gathering. */
+    private static final double MINIMUM_DENSE_FRACTION = 0.4;
+
     private final @Nullable Selection selection;
-    private final int batchRowCount;
     private final int count;
+    private final boolean dense;
     private int @Nullable [] rows;
 
-    /** The selected rows, in ascending order. */
-    InputRows(Selection selection, int batchRowCount) {
+    private InputRows(@Nullable Selection selection, int @Nullable [] rows, int count, boolean dense) {
         this.selection = selection;
-        this.batchRowCount = batchRowCount;
-        this.count = selection.getCount();
-    }
-
-    /** The first {@code count} elements of {@code rows}, in any order. */
-    InputRows(int[] rows, int count) {
-        this.selection = null;
-        this.batchRowCount = 0;
         this.rows = rows;
         this.count = count;
+        this.dense = dense;
+    }
+
+    /** Returns the selected rows, in ascending order. */
+    static InputRows createFromSelection(Selection selection, int batchRowCount) {
+        return new InputRows(selection, null, selection.getCount(), selection.getCount() == batchRowCount);
+    }
+
+    /** Returns the selected rows or, if most are selected, all rows with the others invalid. */
+    static InputRows createForRuns(RowBatch batch) {
+        Selection selection = batch.getSelection();
+        return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
+                ? new InputRows(selection, null, batch.getRowCount(), true)
+                : createFromSelection(selection, batch.getRowCount());
+    }
+
+    /** Returns the first {@code count} elements of {@code rows}, which are in any order. */
+    static InputRows createFromList(int[] rows, int count) {
+        return new InputRows(null, rows, count, false);
+    }
+
+    /** Returns true if each position is its row. */
+    boolean isDense() {
+        return dense;
+    }
+
+    int getRow(int position) {
+        return dense ? position : getRows()[position];
     }
 
     int getCount() {
@@ -46,12 +69,14 @@ final class InputRows {
 
     int[] getRows() {
         if (rows == null) {
-            rows = Objects.requireNonNull(selection).getRows();
+            rows = dense && count > Objects.requireNonNull(selection).getCount()
+                    ? Indexes.createSequence(0, count)
+                    : Objects.requireNonNull(selection).getRows();
         }
         return rows;
     }
 
-    /** Converts a bitmap of rows to a new bitmap of positions. */
+    /** Converts a bitmap of rows to a new bitmap of positions, of which only selected ones are set. */
     long[] gatherBits(long[] rowBits) {
         long[] bits = new long[Bitmaps.getWordCount(count) + 1];
         if (selection == null) {
@@ -59,6 +84,12 @@ final class InputRows {
             return bits;
         }
         long[] selected = selection.getBitmap();
+        if (dense) {
+            for (int word = 0; word < bits.length - 1; word++) {
+                bits[word] = rowBits[word] & selected[word];
+            }
+            return bits;
+        }
         int position = 0;
         for (int word = 0; position < count; word++) {
             long packed = Long.compress(rowBits[word], selected[word]);
@@ -69,9 +100,13 @@ final class InputRows {
         return bits;
     }
 
-    /** Returns a new bitmap with every position set. */
-    long[] createFullBitmap() {
+    /** Returns a new bitmap of the positions whose rows are selected. */
+    long[] createValidBitmap() {
         long[] bits = new long[Bitmaps.getWordCount(count) + 1];
+        if (dense && selection != null) {
+            System.arraycopy(selection.getBitmap(), 0, bits, 0, bits.length - 1);
+            return bits;
+        }
         Arrays.fill(bits, 0, count >>> 6, -1L);
         bits[count >>> 6] = (1L << count) - 1;
         return bits;
@@ -95,51 +130,72 @@ final class InputRows {
         }
     }
 
-    /** Reads a REAL or DOUBLE column, and clears its NULL positions in {@code valid}. */
-    void gatherDoubles(ColumnVector column, double[] output, long[] valid) {
+    /** Reads a REAL or DOUBLE column, clears its NULL positions in {@code valid}, and writes zero at invalid ones. */
+    ValueKernels.Magnitudes gatherDoubles(ColumnVector column, double[] output, long[] valid) {
         if (column instanceof FloatColumn(float[] values)) {
             gatherFloats(values, output);
-        } else if (isDense()) {
-            System.arraycopy(((DoubleColumn) column).values(), 0, output, 0, count);
-        } else {
+        } else if (dense) {
             double[] values = ((DoubleColumn) column).values();
-            int[] indexes = getRows();
-            for (int i = 0; i < count; i++) {
-                output[i] = values[indexes[i]];
-            }
+            // The column has no padding, so its last, incomplete word goes through the output.
+            int tailStart = count & -Long.SIZE;
+            System.arraycopy(values, tailStart, output, tailStart, count - tailStart);
+            return ValueKernels.maskDoubles(values, 0, tailStart, valid, output)
+                    .combineWith(ValueKernels.maskDoubles(output, tailStart, count, valid, output));
+        } else {
+            gatherDoubles(((DoubleColumn) column).values(), output);
         }
-        ValueKernels.excludeNaNs(output, count, valid);
+        return ValueKernels.maskDoubles(output, 0, count, valid, output);
     }
 
     /** Reads a BOOLEAN, integer or TIMESTAMP column, and clears its NULL positions in {@code valid}. */
     void gatherLongs(ColumnVector column, long[] output, long[] valid) {
-        int[] indexes = getRows();
         if (column instanceof IntColumn(int[] values, long[] _)) {
-            for (int i = 0; i < count; i++) {
-                output[i] = values[indexes[i]];
-            }
+            gatherIntegers(values, output);
         } else if (column instanceof LongColumn(long[] values, long[] _)) {
-            for (int i = 0; i < count; i++) {
-                output[i] = values[indexes[i]];
-            }
+            gatherLongs(values, output);
         } else {
-            long[] values = ((BooleanColumn) column).values();
+            long[] bits = gatherBits(((BooleanColumn) column).values());
             for (int i = 0; i < count; i++) {
-                output[i] = values[indexes[i] >>> 6] >>> indexes[i] & 1;
+                output[i] = bits[i >>> 6] >>> i & 1;
             }
         }
         excludeNulls(column, valid);
     }
 
-    private boolean isDense() {
-        return count == batchRowCount;
+    private void gatherFloats(float[] values, double[] output) {
+        if (dense) {
+            ValueKernels.widenFloats(values, count, output);
+            return;
+        }
+        int[] indexes = getRows();
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
     }
 
-    private void gatherFloats(float[] values, double[] output) {
-        if (isDense()) {
+    private void gatherDoubles(double[] values, double[] output) {
+        int[] indexes = getRows();
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
+    }
+
+    private void gatherIntegers(int[] values, long[] output) {
+        if (dense) {
             for (int i = 0; i < count; i++) {
                 output[i] = values[i];
             }
+            return;
+        }
+        int[] indexes = getRows();
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
+    }
+
+    private void gatherLongs(long[] values, long[] output) {
+        if (dense) {
+            System.arraycopy(values, 0, output, 0, count);
             return;
         }
         int[] indexes = getRows();

@@ -1,45 +1,52 @@
 package org.skyshard.executor.aggregate;
 
-/** Finds order statistics of keys in expected linear time. Holds its buffer, so one thread uses it at a time. */
+/** Finds order statistics of keys in expected linear time. Holds its buffers, so one thread uses it at a time. */
 final class KeySelector {
+    /** Up to this length, ranking all keys is faster than partitioning them further. */
+    private static final int RANKED_LENGTH = 4 * ValueKernels.LANES;
+
+    private final long[] keyRanks = new long[RANKED_LENGTH + 2 * ValueKernels.LANES];
     private long[] buffer = new long[0];
     private long lowerKey;
     private long upperKey;
     private long randomState;
 
-    /** Finds the keys of two equal or adjacent ranks among {@code keys[start, end)}, which it does not modify. */
-    void selectRanks(long[] keys, int start, int end, PercentileRanks ranks) {
-        if (buffer.length < end - start + Workspace.PADDING) {
-            buffer = new long[end - start + Workspace.PADDING];
-        }
+    /** Finds the keys of two equal or adjacent ranks among the padded {@code keys[first, end)}, which do not change. */
+    void selectRanks(long[] keys, int first, int end, PercentileRanks ranks) {
         long[] source = keys;
-        int offset = start;
-        int length = end - start;
+        int start = first;
+        int length = end - first;
+        if (length > RANKED_LENGTH && buffer.length < length + Workspace.PADDING) {
+            buffer = new long[Math.max(length + Workspace.PADDING, 2 * buffer.length)];
+        }
         int rank = (int) ranks.lower();
         // The least key above those that remain.
         long successor = Long.MAX_VALUE;
-        while (true) {
-            long pivot = choosePivot(source, offset, length);
-            int lessCount = countLess(source, offset, length, pivot);
+        while (length > RANKED_LENGTH) {
+            long pivot = choosePivot(source, start, length);
+            int lessCount = KeyKernels.countLess(source, start, start + length, pivot);
             if (rank < lessCount) {
                 successor = pivot;
-                length = copyRange(source, offset, length, Long.MIN_VALUE, pivot - 1);
+                length = KeyKernels.copyGreater(source, start, start + length, pivot, -1, buffer);
             } else {
-                int greaterCount =
-                        pivot == Long.MAX_VALUE ? 0 : copyRange(source, offset, length, pivot + 1, Long.MAX_VALUE);
-                int notGreaterCount = length - greaterCount;
-                if (rank < notGreaterCount) {
+                int greaterCount = KeyKernels.copyGreater(source, start, start + length, pivot, 0, buffer);
+                rank -= length - greaterCount;
+                length = greaterCount;
+                if (rank < 0) {
                     lowerKey = pivot;
-                    boolean repeated = ranks.upper() == ranks.lower() || rank + 1 < notGreaterCount;
-                    upperKey = repeated ? pivot : findMinimum(greaterCount, successor);
+                    upperKey = ranks.upper() == ranks.lower() || rank < -1 ? pivot : findMinimum(length, successor);
                     return;
                 }
-                rank -= notGreaterCount;
-                length = greaterCount;
             }
             source = buffer;
-            offset = 0;
+            start = 0;
         }
+        KeyKernels.rankKeys(source, start, start + length, keyRanks);
+        int upperRank = rank + (int) (ranks.upper() - ranks.lower());
+        lowerKey = KeyKernels.findRankedKey(source, start, start + length, keyRanks, rank);
+        upperKey = upperRank == length
+                ? successor
+                : KeyKernels.findRankedKey(source, start, start + length, keyRanks, upperRank);
     }
 
     long getLowerKey() {
@@ -57,26 +64,6 @@ final class KeySelector {
         long second = keys[offset + (int) ((randomState << 11 >>> 32) * length >>> 32)];
         long third = keys[offset + (int) ((randomState << 22 >>> 32) * length >>> 32)];
         return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
-    }
-
-    private static int countLess(long[] keys, int offset, int length, long pivot) {
-        int count = 0;
-        for (int i = 0; i < length; i++) {
-            count += keys[offset + i] < pivot ? 1 : 0;
-        }
-        return count;
-    }
-
-    /** Copies the keys in [minimum, maximum] to the buffer, which may be their source, and returns their count. */
-    private int copyRange(long[] keys, int offset, int length, long minimum, long maximum) {
-        long[] output = buffer;
-        int count = 0;
-        for (int i = 0; i < length; i++) {
-            long key = keys[offset + i];
-            output[count] = key;
-            count += Long.compareUnsigned(key - minimum, maximum - minimum) <= 0 ? 1 : 0;
-        }
-        return count;
     }
 
     private long findMinimum(int length, long limit) {

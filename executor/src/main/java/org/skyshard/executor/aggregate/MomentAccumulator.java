@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.vector.ColumnVector;
@@ -21,6 +22,8 @@ final class MomentAccumulator implements Accumulator {
     /** For each group, two flags for each argument. */
     private byte[] infinities = new byte[0];
 
+    private int combinedFlags;
+
     MomentAccumulator(int argumentCount, boolean withProducts) {
         this.argumentCount = argumentCount;
         sums = new ExactSums[argumentCount + (withProducts ? 2 * argumentCount - 1 : 0)];
@@ -41,21 +44,27 @@ final class MomentAccumulator implements Accumulator {
     @Override
     public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
         Workspace workspace = Workspace.getInstance(rows.getCount());
-        Addends[] addends = new Addends[argumentCount];
+        List<List<Addends>> components = new ArrayList<>(argumentCount);
+        if (argumentCount > 1) {
+            rows.excludeNulls(arguments.get(1), valid);
+        }
         for (int argument = 0; argument < argumentCount; argument++) {
             double[] buffer = argument == 0 ? workspace.firstValues : workspace.secondValues;
-            addends[argument] = Addends.gatherColumn(arguments.get(argument), rows, valid, buffer);
-        }
-        counts.addPositions(grouping, valid);
-        for (int argument = 0; argument < argumentCount; argument++) {
-            addends[argument].applyMask(valid, rows.getCount());
-            sums[argument].addValues(addends[argument], grouping);
-            if (Double.isInfinite(addends[argument].getBound(0))) {
-                flagInfinities(argument, addends[argument].getComponent(0), grouping);
+            components.add(Addends.gatherComponents(arguments.get(argument), rows, valid, buffer));
+            for (Addends addends : components.get(argument)) {
+                sums[argument].addValues(addends, grouping);
+                if (Double.isInfinite(addends.bound())) {
+                    flagInfinities(argument, addends.values(), grouping);
+                }
             }
         }
+        counts.addPositions(grouping, valid);
         for (int product = 0; product < sums.length - argumentCount; product++) {
-            sums[argumentCount + product].addProducts(addends[product / 2], addends[(product + 1) / 2], grouping);
+            for (Addends left : components.get(product / 2)) {
+                for (Addends right : components.get((product + 1) / 2)) {
+                    sums[argumentCount + product].addProducts(left, right, grouping);
+                }
+            }
         }
     }
 
@@ -82,7 +91,7 @@ final class MomentAccumulator implements Accumulator {
     @Override
     public void mergeState(int group, StateReader input) {
         counts.mergeState(group, input);
-        infinities[group] |= (byte) input.readByte();
+        addFlags(group, input.readByte());
         for (ExactSums sum : sums) {
             sum.mergeState(group, input);
         }
@@ -114,6 +123,10 @@ final class MomentAccumulator implements Accumulator {
         return sums[argumentCount + firstArgument + secondArgument];
     }
 
+    boolean hasInfinities() {
+        return combinedFlags != 0;
+    }
+
     /** Returns the floating-point sum of an argument's infinite values: zero, an infinity, or NaN. */
     double sumInfinities(int argument, int group) {
         int flags = infinities[group] >> INFINITY_FLAG_BITS * argument;
@@ -122,12 +135,16 @@ final class MomentAccumulator implements Accumulator {
     }
 
     private void flagInfinities(int argument, double[] values, Grouping grouping) {
-        int[] groupIds = grouping.getGroupIds();
-        for (int i = 0; i < grouping.getCount(); i++) {
+        grouping.visitPositions((group, i) -> {
             if (Double.isInfinite(values[i])) {
                 int flag = values[i] > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
-                infinities[groupIds[i]] |= (byte) (flag << INFINITY_FLAG_BITS * argument);
+                addFlags(group, flag << INFINITY_FLAG_BITS * argument);
             }
-        }
+        });
+    }
+
+    private void addFlags(int group, int flags) {
+        infinities[group] |= (byte) flags;
+        combinedFlags |= flags;
     }
 }

@@ -45,15 +45,18 @@ final class MomentResults {
                     case SUM -> addInfinities(Y, computeSums());
                     case AVG, REGR_AVGY -> addInfinities(Y, gatherSums(Y).divideBy(rowCounts, null));
                     case REGR_AVGX -> addInfinities(X, gatherSums(X).divideBy(rowCounts, null));
-                    case VAR_POP -> roundQuotients(computeCovariances(Y, Y, rowCounts));
-                    case VAR_SAMP -> roundQuotients(computeCovariances(Y, Y, computeDegreesOfFreedom()));
-                    case STDDEV_POP -> computeSquareRoots(computeCovariances(Y, Y, rowCounts));
-                    case STDDEV_SAMP -> computeSquareRoots(computeCovariances(Y, Y, computeDegreesOfFreedom()));
-                    case COVAR_POP -> roundQuotients(computeCovariances(Y, X, rowCounts));
-                    case COVAR_SAMP -> roundQuotients(computeCovariances(Y, X, computeDegreesOfFreedom()));
-                    case REGR_SXX -> roundQuotients(computeCovariances(X, X, null));
-                    case REGR_SYY -> roundQuotients(computeCovariances(Y, Y, null));
-                    case REGR_SXY -> roundQuotients(computeCovariances(Y, X, null));
+                    case VAR_POP -> computeCovariances(Y, Y, rowCounts).getValues();
+                    case VAR_SAMP ->
+                        computeCovariances(Y, Y, computeDegreesOfFreedom()).getValues();
+                    case STDDEV_POP -> computeCovariances(Y, Y, rowCounts).computeSquareRoots(count);
+                    case STDDEV_SAMP ->
+                        computeCovariances(Y, Y, computeDegreesOfFreedom()).computeSquareRoots(count);
+                    case COVAR_POP -> computeCovariances(Y, X, rowCounts).getValues();
+                    case COVAR_SAMP ->
+                        computeCovariances(Y, X, computeDegreesOfFreedom()).getValues();
+                    case REGR_SXX -> computeCovariances(X, X, null).getValues();
+                    case REGR_SYY -> computeCovariances(Y, Y, null).getValues();
+                    case REGR_SXY -> computeCovariances(Y, X, null).getValues();
                     case REGR_SLOPE -> divideByScatterOfX(computeScatter(Y, X));
                     case REGR_INTERCEPT ->
                         divideByScatterOfX(WideNumbers.subtractProducts(
@@ -64,14 +67,13 @@ final class MomentResults {
                 });
     }
 
+    /** Divides by one, or by zero if there is no row. */
     private Quotients computeSums() {
-        Quotients sums = gatherSums(Y).roundValues();
+        long[] divisors = new long[count];
         for (int i = 0; i < count; i++) {
-            if (rowCounts[i] == 0) {
-                sums.setUndefined(i);
-            }
+            divisors[i] = -rowCounts[i] >>> 63;
         }
-        return sums;
+        return gatherSums(Y).divideBy(divisors, null);
     }
 
     private ColumnVector computeIntegerSums(DataType type) {
@@ -80,7 +82,7 @@ final class MomentResults {
         ColumnBuilder results = ColumnBuilder.create(type);
         results.reserve(count);
         for (int i = 0; i < count; i++) {
-            double value = rounded.getValue(i);
+            double value = rounded.getValues()[i];
             if (rowCounts[i] == 0) {
                 results.appendNull();
             } else if (Math.abs(value) < 0x1p53) {
@@ -133,7 +135,7 @@ final class MomentResults {
         for (int i = 0; i < count; i++) {
             if (!squared) {
                 results[i] = dividends.getRatioSquareRoot(i, divisors) * signs.getSign(i) + 0.0;
-            } else if (divisors.getSign(i) == 0 && signs.getSign(i) != 0 && !hasInfinity(i, Y, X)) {
+            } else if (divisors.getSign(i) == 0 && signs.getSign(i) > 0 && !hasInfinity(i, Y, X)) {
                 // SQL defines R2 as 1 if y is constant and x is not.
                 results[i] = 1;
             } else {
@@ -144,19 +146,19 @@ final class MomentResults {
     }
 
     private double[] addInfinities(int argument, Quotients finiteParts) {
-        double[] results = new double[count];
-        for (int i = 0; i < count; i++) {
+        double[] results = finiteParts.getValues();
+        for (int i = 0; moments.hasInfinities() && i < count; i++) {
             double infiniteSum = moments.sumInfinities(argument, groups[i]);
-            results[i] = infiniteSum == 0 ? finiteParts.getValue(i) : infiniteSum;
+            results[i] = infiniteSum == 0 ? results[i] : infiniteSum;
         }
         return results;
     }
 
     /** The deviation of an infinity from the mean is undefined. */
     private Quotients excludeInfinities(Quotients quotients, int first, int second) {
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; moments.hasInfinities() && i < count; i++) {
             if (hasInfinity(i, first, second)) {
-                quotients.setUndefined(i);
+                quotients.setValue(i, Double.NaN);
             }
         }
         return quotients;
@@ -164,22 +166,6 @@ final class MomentResults {
 
     private boolean hasInfinity(int index, int first, int second) {
         return moments.sumInfinities(first, groups[index]) != 0 || moments.sumInfinities(second, groups[index]) != 0;
-    }
-
-    private double[] roundQuotients(Quotients quotients) {
-        double[] results = new double[count];
-        for (int i = 0; i < count; i++) {
-            results[i] = quotients.getValue(i);
-        }
-        return results;
-    }
-
-    private double[] computeSquareRoots(Quotients quotients) {
-        double[] results = new double[count];
-        for (int i = 0; i < count; i++) {
-            results[i] = quotients.getSquareRoot(i);
-        }
-        return results;
     }
 
     private long[] computeDegreesOfFreedom() {

@@ -24,7 +24,7 @@ public final class OrderedKeys {
         if (column instanceof FloatColumn || column instanceof DoubleColumn) {
             double[] values = Workspace.getInstance(rows.getCount()).firstValues;
             rows.gatherDoubles(column, values, valid);
-            ValueKernels.encodeDoubles(values, rows.getCount(), keys);
+            KeyKernels.encodeDoubles(values, rows.getCount(), keys);
         } else {
             rows.gatherLongs(column, keys, valid);
         }

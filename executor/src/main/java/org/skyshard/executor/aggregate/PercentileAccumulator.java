@@ -29,16 +29,12 @@ final class PercentileAccumulator implements Accumulator {
     public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
         long[] keys = Workspace.getInstance(rows.getCount()).keys;
         OrderedKeys.gatherKeys(arguments.getFirst(), rows, keys, valid);
-        long[] output = values.reserveKeys(rows.getCount());
-        if (grouping.hasRuns()) {
-            int[] offsets = grouping.getRunOffsets();
+        if (grouping.hasRuns() && rows.getCount() > 0) {
+            int offset = values.getKeyCount();
+            KeyKernels.compressKeys(keys, rows.getCount(), valid, values.reserveKeys(rows.getCount()), offset);
+            BitRanks ranks = new BitRanks(valid, rows.getCount());
             for (int run = 0; run < grouping.getRunCount(); run++) {
-                int end = values.getKeyCount();
-                for (int i = offsets[run]; i < offsets[run + 1]; i++) {
-                    output[end] = keys[i];
-                    end += (int) (valid[i >>> 6] >>> i) & 1;
-                }
-                values.commitKeys(grouping.getRunGroups()[run], end);
+                values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));
             }
             return;
         }

@@ -1,26 +1,36 @@
 package org.skyshard.executor.aggregate;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A column of numbers {@code mantissa * 2^exponent}, with an unbounded exponent. A nonzero mantissa has 61 to 63
- * significant bits, the last of which is set if anything was discarded, so that rounding it to a double gives the
- * correctly rounded exact value. Rows are zero until they are set. The getters return NaN for an undefined row.
+ * A column of exact quotients, each rounded once to 53 bits. Where a double could overflow or underflow, a row also
+ * keeps an unbounded exponent, for square roots and ratios. An undefined row is NaN.
  */
 final class Quotients {
-    private static final long UNDEFINED = Long.MIN_VALUE;
     private static final int SUBNORMAL_EXPONENT = -1074;
 
-    private final long[] mantissas;
-    private final int[] exponents;
+    private final double[] values;
+    /** The rows are {@code mantissas[i] * 2^exponents[i]}; without exponents, the mantissas are the values. */
+    private final double[] mantissas;
 
-    Quotients(int count) {
-        mantissas = new long[count];
-        exponents = new int[count];
+    private final int @Nullable [] exponents;
+
+    /** All rows are zero. If {@code bounded}, any other must have a magnitude between 2^-500 and 2^500. */
+    Quotients(int count, boolean bounded) {
+        values = new double[count + ValueKernels.LANES];
+        mantissas = bounded ? values : new double[count];
+        exponents = bounded ? null : new int[count];
     }
 
-    void setUndefined(int row) {
-        mantissas[row] = UNDEFINED;
+    /** Returns the rows rounded to nearest, ties to even, and never -0.0. The array is padded. */
+    double[] getValues() {
+        return values;
+    }
+
+    void setValue(int row, double zeroOrNaN) {
+        values[row] = zeroOrNaN;
+        mantissas[row] = zeroOrNaN;
     }
 
     /**
@@ -36,8 +46,7 @@ final class Quotients {
         long nextQuotient = dividend / divisor;
         long discarded = dividend - nextQuotient * divisor | low << shift;
         long magnitude = partialQuotient << shift | nextQuotient | (discarded | -discarded) >>> 63;
-        mantissas[row] = (magnitude ^ sign) - sign;
-        exponents[row] = exponent - shift;
+        setRounded(row, (magnitude ^ sign) - sign, exponent - shift);
     }
 
     /** Sets a row to {@code dividend * 2^exponent / divisor}, for any positive divisor. */
@@ -46,51 +55,58 @@ final class Quotients {
         int shift = 62 + divisor.bitLength() - magnitude.bitLength();
         BigInteger[] result =
                 magnitude.shiftLeft(Math.max(shift, 0)).divideAndRemainder(divisor.shiftLeft(Math.max(-shift, 0)));
-        mantissas[row] = (result[0].longValueExact() | result[1].signum()) * dividend.signum();
-        exponents[row] = exponent - shift;
+        setRounded(row, (result[0].longValueExact() | result[1].signum()) * dividend.signum(), exponent - shift);
     }
 
-    int getSign(int row) {
-        return Long.signum(mantissas[row]);
+    double getSign(int row) {
+        return Math.signum(mantissas[row]);
     }
 
-    /** Returns the row rounded to nearest, ties to even; never -0.0. */
-    double getValue(int row) {
-        double value = Math.scalb(getMantissa(row), exponents[row]);
-        return Math.abs(value) <= Double.MIN_NORMAL && mantissas[row] != 0 ? roundToSubnormal(row) : value;
+    double[] computeSquareRoots(int count) {
+        double[] roots = new double[count];
+        for (int row = 0; row < count; row++) {
+            roots[row] = exponents == null ? Math.sqrt(values[row]) : computeSquareRoot(mantissas[row], exponents[row]);
+        }
+        return roots;
     }
 
-    /** Returns the square root of the row rounded to 53 bits, even if that would overflow or underflow a double. */
-    double getSquareRoot(int row) {
-        return computeSquareRoot(getMantissa(row), exponents[row]);
-    }
-
-    /** Returns the ratio of two rows that are each rounded to 53 bits, or NaN if the divisor is zero. */
+    /** Returns the ratio of two rows, or NaN if the divisor is zero. */
     double getRatio(int row, Quotients divisors) {
-        return Math.scalb(divideMantissas(row, divisors), exponents[row] - divisors.exponents[row]) + 0.0;
+        return Math.scalb(divideMantissas(row, divisors), getExponent(row) - divisors.getExponent(row)) + 0.0;
     }
 
     double getRatioSquareRoot(int row, Quotients divisors) {
-        return computeSquareRoot(divideMantissas(row, divisors), exponents[row] - divisors.exponents[row]);
+        return computeSquareRoot(divideMantissas(row, divisors), getExponent(row) - divisors.getExponent(row));
+    }
+
+    /** {@code mantissa} has 61 to 63 significant bits, the last of which is set if any later bit was discarded. */
+    private void setRounded(int row, long mantissa, int exponent) {
+        double value = Math.scalb((double) mantissa, exponent);
+        values[row] =
+                Math.abs(value) > Double.MIN_NORMAL || mantissa == 0 ? value : roundToSubnormal(mantissa, exponent);
+        if (exponents != null) {
+            mantissas[row] = (double) mantissa;
+            exponents[row] = exponent;
+        }
+    }
+
+    private int getExponent(int row) {
+        return exponents == null ? 0 : exponents[row];
     }
 
     private double divideMantissas(int row, Quotients divisors) {
-        return divisors.mantissas[row] == 0 ? Double.NaN : getMantissa(row) / divisors.getMantissa(row);
-    }
-
-    private double getMantissa(int row) {
-        return mantissas[row] == UNDEFINED ? Double.NaN : (double) mantissas[row];
+        return divisors.mantissas[row] == 0 ? Double.NaN : mantissas[row] / divisors.mantissas[row];
     }
 
     /** Rounds once, to a multiple of the smallest subnormal; converting the mantissa first would round twice. */
-    private double roundToSubnormal(int row) {
-        int shift = SUBNORMAL_EXPONENT - exponents[row];
+    private static double roundToSubnormal(long mantissa, int exponent) {
+        int shift = SUBNORMAL_EXPONENT - exponent;
         if (shift >= Long.SIZE) {
             return 0;
         }
-        long magnitude = Math.abs(mantissas[row]);
+        long magnitude = Math.abs(mantissa);
         long rounded = magnitude + (1L << shift - 1) - 1 + (magnitude >>> shift & 1) >>> shift;
-        return Double.longBitsToDouble(rounded) * getSign(row) + 0.0;
+        return Double.longBitsToDouble(rounded) * Long.signum(mantissa) + 0.0;
     }
 
     private static double computeSquareRoot(double mantissa, int exponent) {

@@ -13,6 +13,10 @@ import org.skyshard.plan.PlanTypes;
 /** Evaluates one aggregate call over ranges of an ordered list of rows, for window functions. */
 public final class RangeAggregator {
     private static final int COPIED_ROW_LIMIT = 1 << 16;
+    /** Bounds the work on the scalar path for infinite and extreme values, which visits every row of every frame. */
+    private static final int MAXIMUM_ADDITIVE_WIDTH = 256;
+
+    private static final int MAXIMUM_SCANNED_WIDTH = 96;
 
     private final AggregateCall call;
     private final StateDefinition definition;
@@ -24,14 +28,7 @@ public final class RangeAggregator {
 
     /** Returns one result for each segment of {@code rows}. */
     public ColumnVector aggregateSegments(RowBatch batch, int[] rows, Segments segments) {
-        int[] groups = Indexes.createSequence(0, segments.count());
-        Accumulator accumulator = definition.createAccumulator(groups.length);
-        definition.addRows(
-                accumulator,
-                batch,
-                new InputRows(rows, segments.getPositionCount()),
-                Grouping.createFromRuns(segments.offsets(), groups, groups.length));
-        return accumulator.computeResults(call, groups, groups.length);
+        return definition.aggregateSegments(call, batch, rows, segments);
     }
 
     /** Returns one result for each position of {@code rows}, over the union of its disjoint ranges in the list. */
@@ -40,19 +37,44 @@ public final class RangeAggregator {
         if (!definition.isCombinable()) {
             return aggregateEachFrame(batch, rows, frames, context);
         }
+        int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
+        if (frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit) {
+            return aggregateAsRuns(batch, rows, frames.getFirst());
+        }
         // Groups [0, count) are the results. Each list of ranges has one block of prefixes and one of suffixes.
         Accumulator accumulator = definition.createAccumulator(Math.multiplyExact(count, 1 + 2 * frames.size()));
         int firstGroup = count;
         for (Ranges ranges : frames) {
             for (int block = 0; block < 2; block++) {
-                Grouping grouping =
-                        Grouping.createFromIds(Indexes.createSequence(firstGroup + block * count, count), count);
-                definition.addRows(accumulator, batch, new InputRows(rows, count), grouping);
+                Grouping grouping = Grouping.createFromIds(
+                        Indexes.createSequence(firstGroup + block * count, count), count, firstGroup + 2 * count);
+                definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
             }
             combineRanges(accumulator, ranges, firstGroup, firstGroup + count);
             firstGroup += 2 * count;
         }
         return accumulator.computeResults(call, Indexes.createSequence(0, count), count);
+    }
+
+    private ColumnVector aggregateAsRuns(RowBatch batch, int[] rows, Ranges ranges) {
+        int count = ranges.starts().length;
+        int[] ends = new int[count];
+        for (int i = 0; i < count; i++) {
+            ends[i] = Math.max(ranges.starts()[i], ranges.ends()[i]);
+        }
+        int[] groups = Indexes.createSequence(0, count);
+        Accumulator accumulator = definition.createAccumulator(count);
+        Grouping grouping = Grouping.createFromRuns(count, ranges.starts(), ends, groups, count);
+        definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
+        return accumulator.computeResults(call, groups, count);
+    }
+
+    private static long computeMeanWidth(Ranges ranges) {
+        long totalWidth = 0;
+        for (int i = 0; i < ranges.starts().length; i++) {
+            totalWidth += Math.max(0, ranges.ends()[i] - ranges.starts()[i]);
+        }
+        return totalWidth / ranges.starts().length;
     }
 
     /**

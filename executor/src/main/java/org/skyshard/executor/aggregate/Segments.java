@@ -8,9 +8,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.hash.GroupTable;
-import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
-import org.skyshard.executor.operator.Selection;
 
 /** Consecutive ranges of positions that start at 0: segment i is {@code [offsets[i], offsets[i + 1])}. */
 public record Segments(int[] offsets, int count) {
@@ -18,23 +16,20 @@ public record Segments(int[] offsets, int count) {
         return new Segments(new int[] {0, positionCount}, 1);
     }
 
-    /** Returns the runs of a batch as segments of its selected rows. */
-    static Segments selectRuns(RowBatch.Runs runs, Selection selection, int batchRowCount) {
-        if (selection.getCount() == batchRowCount) {
-            return new Segments(runs.offsets(), runs.count());
+    /** Writes the rows in the order of their IDs, keeping the order of equal ones, and returns each ID's segment. */
+    static Segments sortByIds(int[] rows, int[] ids, int count, int idCount, int[] output) {
+        int[] cursors = Indexes.countOccurrences(ids, count, idCount);
+        int[] offsets = new int[idCount + 1];
+        for (int id = 0, start = 0; id < idCount; id++) {
+            int end = start + cursors[id];
+            cursors[id] = start;
+            offsets[id + 1] = end;
+            start = end;
         }
-        long[] selected = selection.getBitmap();
-        int[] wordRanks = Grouping.rankWords(selected, batchRowCount);
-        int[] offsets = new int[runs.count() + 1];
-        int count = 0;
-        int previousEnd = 0;
-        for (int run = 1; run <= runs.count(); run++) {
-            int end = Grouping.countBitsBefore(selected, wordRanks, runs.offsets()[run]);
-            offsets[count + 1] = end;
-            count += previousEnd - end >>> 31;
-            previousEnd = end;
+        for (int i = 0; i < count; i++) {
+            output[cursors[ids[i]]++] = rows[i];
         }
-        return new Segments(offsets, count);
+        return new Segments(offsets, idCount);
     }
 
     public int getPositionCount() {
@@ -52,9 +47,9 @@ public record Segments(int[] offsets, int count) {
             Bitmaps.set(starts, offsets[segment]);
         }
         for (ColumnVector key : keys) {
-            markChanges(key, new InputRows(rows, positionCount), starts);
+            markChanges(key, InputRows.createFromList(rows, positionCount), starts);
         }
-        int[] splitOffsets = new int[Grouping.rankWords(starts, positionCount + 1)[(positionCount >>> 6) + 1]];
+        int[] splitOffsets = new int[new BitRanks(starts, positionCount + 1).countBefore(positionCount + 1)];
         int index = 0;
         for (int word = 0; word < starts.length; word++) {
             for (long bits = starts[word]; bits != 0; bits &= bits - 1) {
@@ -83,16 +78,19 @@ public record Segments(int[] offsets, int count) {
             int[] ids = new int[count];
             new GroupTable(List.of(key instanceof BytesColumn ? DataType.VARCHAR : DataType.DECIMAL))
                     .insertRows(List.of(key), rows.getRows(), count, ids);
-            markChanges(new IntColumn(ids, null), new InputRows(RowSelection.createAll(count), count), starts);
+            markChanges(
+                    new IntColumn(ids, null),
+                    InputRows.createFromSelection(RowSelection.createAll(count), count),
+                    starts);
             return;
         }
         Workspace workspace = Workspace.getInstance(count);
-        long[] valid = rows.createFullBitmap();
+        long[] valid = rows.createValidBitmap();
         OrderedKeys.gatherKeys(key, rows, workspace.keys, valid);
-        long[] positions = rows.createFullBitmap();
+        long[] positions = rows.createValidBitmap();
         long previousValid = 0;
         for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
-            long changes = ValueKernels.findChanges(workspace.keys, word << 6) & valid[word];
+            long changes = KeyKernels.findChanges(workspace.keys, word << 6) & valid[word];
             starts[word] |= (changes | valid[word] ^ (valid[word] << 1 | previousValid)) & positions[word];
             previousValid = valid[word] >>> 63;
         }

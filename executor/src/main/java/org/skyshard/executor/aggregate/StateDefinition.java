@@ -8,6 +8,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.AggregateCall;
@@ -53,9 +54,28 @@ final class StateDefinition {
                 };
     }
 
+    /** Returns true if the cost of a run does not depend on its length, for ordinary values. */
+    boolean isAdditive() {
+        return isCombinable() && (signature.kind() == Kind.COUNT || signature.kind() == Kind.MOMENTS);
+    }
+
     /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
     boolean isValueList() {
         return signature.kind() == Kind.VALUES && !signature.distinct();
+    }
+
+    /** Estimates how many passes that update one word for each row the state needs if it is given no runs. */
+    int estimateScatterPassCount() {
+        int argumentCount = signature.argumentColumns().size();
+        return switch (signature.kind()) {
+            case MOMENTS -> {
+                int limbCount = getValueType(calls.getFirst()) == DataType.DOUBLE ? 2 : 1;
+                yield limbCount * (argumentCount + (needsProducts() ? 4 * argumentCount - 2 : 0));
+            }
+            case EXTREMA -> calls.size();
+            case VALUES -> 8;
+            case COUNT, BYTES_MINIMUM, BYTES_MAXIMUM, BYTES_VALUES, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> 0;
+        };
     }
 
     Accumulator createAccumulator(int groupCapacity) {
@@ -84,9 +104,18 @@ final class StateDefinition {
     /** Adds the rows that pass the calls' FILTER. */
     void addRows(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
         long[] valid = signature.filterColumn() == NO_FILTER
-                ? rows.createFullBitmap()
+                ? rows.createValidBitmap()
                 : rows.gatherBits(((BooleanColumn) batch.getColumn(signature.filterColumn())).values());
         accumulator.addRows(RowCopier.viewColumns(batch, signature.argumentColumns()), rows, grouping, valid);
+    }
+
+    /** Returns the result of one of the calls for each segment of {@code rows}. */
+    ColumnVector aggregateSegments(AggregateCall call, RowBatch batch, int[] rows, Segments segments) {
+        int[] groups = Indexes.createSequence(0, segments.count());
+        Accumulator accumulator = createAccumulator(groups.length);
+        InputRows inputRows = InputRows.createFromList(rows, segments.getPositionCount());
+        addRows(accumulator, batch, inputRows, Grouping.createFromSegments(segments, groups));
+        return accumulator.computeResults(call, groups, groups.length);
     }
 
     private boolean needsProducts() {

@@ -2,15 +2,10 @@ package org.skyshard.executor.aggregate;
 
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_BITS;
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_MASK;
-import static org.skyshard.executor.aggregate.ValueKernels.DOUBLES;
 import static org.skyshard.executor.aggregate.ValueKernels.LANES;
-import static org.skyshard.executor.aggregate.ValueKernels.LONGS;
 
 import java.math.BigInteger;
 import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  * has the weight 2^(exponent + 50 k), and lies in [-2^49, 2^49). Arithmetic runs across the rows in vector lanes.
  */
 final class WideNumbers {
-    /** Adding this to an integer of magnitude below 2^51 leaves the integer in the low bits. */
-    private static final double INTEGER_OFFSET = 0x1.8p52;
+    /** Within these binary exponents, quotients and their ratios are normal doubles. */
+    private static final int MINIMUM_BOUNDED_EXPONENT = -370;
 
-    private static final long INTEGER_OFFSET_BITS = Double.doubleToRawLongBits(INTEGER_OFFSET);
-    private static final double CARRY_OFFSET = Math.scalb(INTEGER_OFFSET, LIMB_BITS);
-    private static final long CARRY_OFFSET_BITS = Double.doubleToRawLongBits(CARRY_OFFSET);
+    private static final int MAXIMUM_BOUNDED_EXPONENT = 500;
 
     private final long[][] digits;
     private final int exponent;
@@ -31,11 +24,11 @@ final class WideNumbers {
 
     /** Normalizes {@code limbs} in place; the last of them must be zero, to receive the carry. */
     private WideNumbers(long[][] limbs, int limbExponent, int count) {
+        long[] carries = new long[count + LANES];
         int start = 0;
         int end = 0;
         for (int index = 0; index < limbs.length; index++) {
-            long[] next = limbs[Math.min(index + 1, limbs.length - 1)];
-            if (propagateCarries(limbs[index], next, count)) {
+            if (DigitKernels.propagateCarries(limbs[index], carries, count)) {
                 start = end == 0 ? index : start;
                 end = index + 1;
             }
@@ -81,29 +74,46 @@ final class WideNumbers {
     }
 
     Quotients roundValues() {
-        Quotients quotients = new Quotients(count);
+        long[] ones = new long[count];
+        Arrays.fill(ones, 1);
+        return divideBy(ones, null);
+    }
+
+    /** Divides row i by {@code firstDivisors[i] * secondDivisors[i]}; the quotient is undefined if that is zero. */
+    Quotients divideBy(long[] firstDivisors, long @Nullable [] secondDivisors) {
+        boolean bounded = exponent >= MINIMUM_BOUNDED_EXPONENT
+                && exponent + LIMB_BITS * digits.length <= MAXIMUM_BOUNDED_EXPONENT;
+        Quotients quotients = new Quotients(count, bounded);
+        double[] values = quotients.getValues();
+        double[] divisors = new double[count + LANES];
         for (int row = 0; row < count; row++) {
-            divideRow(row, 1, quotients);
+            double divisor = (double) firstDivisors[row] * (double) (secondDivisors == null ? 1 : secondDivisors[row]);
+            divisors[row] = divisor;
+        }
+        if (bounded) {
+            double[] low = new double[count + LANES];
+            for (int index = digits.length - 1; index >= 0; index--) {
+                DigitKernels.appendDigit(digits[index], values, low, count);
+            }
+            DigitKernels.divideRounded(values, low, divisors, Math.scalb(1.0, exponent), count);
+        }
+        for (int row = 0; row < count; row++) {
+            if (!bounded || values[row] == Double.POSITIVE_INFINITY || divisors[row] >= 0x1p53) {
+                divideExactly(row, firstDivisors[row], secondDivisors == null ? 1 : secondDivisors[row], quotients);
+            }
         }
         return quotients;
     }
 
-    /** Divides row i by {@code firstDivisors[i] * secondDivisors[i]}; the quotient is undefined unless both are positive. */
-    Quotients divideBy(long[] firstDivisors, long @Nullable [] secondDivisors) {
-        Quotients quotients = new Quotients(count);
-        for (int row = 0; row < count; row++) {
-            long first = firstDivisors[row];
-            long second = secondDivisors == null ? 1 : secondDivisors[row];
-            if (first <= 0 || second <= 0) {
-                quotients.setUndefined(row);
-            } else if ((first | second | first * second) >>> 31 == 0) {
-                divideRow(row, first * second, quotients);
-            } else {
-                BigInteger divisor = BigInteger.valueOf(first).multiply(BigInteger.valueOf(second));
-                quotients.setQuotient(row, getUnscaledValue(row), divisor, exponent);
-            }
+    private void divideExactly(int row, long firstDivisor, long secondDivisor, Quotients quotients) {
+        if (firstDivisor == 0 || secondDivisor == 0) {
+            quotients.setValue(row, Double.NaN);
+        } else if ((firstDivisor | secondDivisor | firstDivisor * secondDivisor) >>> 31 == 0) {
+            divideRow(row, firstDivisor * secondDivisor, quotients);
+        } else {
+            BigInteger divisor = BigInteger.valueOf(firstDivisor).multiply(BigInteger.valueOf(secondDivisor));
+            quotients.setQuotient(row, getUnscaledValue(row), divisor, exponent);
         }
-        return quotients;
     }
 
     /** Returns a row whose value is an integer. */
@@ -150,6 +160,7 @@ final class WideNumbers {
             previous = digit;
         }
         if (leading == 0) {
+            quotients.setValue(row, 0);
             return;
         }
         int shift = Long.numberOfLeadingZeros(leading) - 1;
@@ -164,47 +175,10 @@ final class WideNumbers {
         for (int left = 0; left < digits.length; left++) {
             for (int right = 0; right < other.digits.length; right++) {
                 int index = offset + left + right;
-                multiplyDigits(digits[left], other.digits[right], sign, limbs[index], limbs[index + 1], count);
+                DigitKernels.multiplyDigits(
+                        digits[left], other.digits[right], sign, limbs[index], limbs[index + 1], count);
             }
         }
-    }
-
-    /** Two fused multiply-adds give the exact high and low halves of a 100-bit product. */
-    private static void multiplyDigits(long[] left, long[] right, double sign, long[] low, long[] high, int count) {
-        DoubleVector offset = DoubleVector.broadcast(DOUBLES, CARRY_OFFSET);
-        for (int i = 0; i < count; i += LANES) {
-            DoubleVector leftVector = loadDigits(left, i).mul(sign);
-            DoubleVector rightVector = loadDigits(right, i);
-            DoubleVector shifted = leftVector.fma(rightVector, offset);
-            DoubleVector remainder = leftVector.fma(rightVector, offset.sub(shifted));
-            LongVector.fromArray(LONGS, high, i)
-                    .add(shifted.reinterpretAsLongs().sub(CARRY_OFFSET_BITS))
-                    .intoArray(high, i);
-            LongVector.fromArray(LONGS, low, i)
-                    .add(remainder.add(INTEGER_OFFSET).reinterpretAsLongs().sub(INTEGER_OFFSET_BITS))
-                    .intoArray(low, i);
-        }
-    }
-
-    private static DoubleVector loadDigits(long[] digits, int index) {
-        return LongVector.fromArray(LONGS, digits, index)
-                .add(INTEGER_OFFSET_BITS)
-                .reinterpretAsDoubles()
-                .sub(INTEGER_OFFSET);
-    }
-
-    /** Reduces a limb to a digit, and returns true if it is nonzero in some row. */
-    private static boolean propagateCarries(long[] limb, long[] nextLimb, int count) {
-        LongVector usedBits = LongVector.zero(LONGS);
-        for (int i = 0; i < count; i += LANES) {
-            LongVector value = LongVector.fromArray(LONGS, limb, i);
-            LongVector carry = value.add(1L << LIMB_BITS - 1).lanewise(VectorOperators.ASHR, LIMB_BITS);
-            LongVector digit = value.sub(carry.lanewise(VectorOperators.LSHL, LIMB_BITS));
-            digit.intoArray(limb, i);
-            LongVector.fromArray(LONGS, nextLimb, i).add(carry).intoArray(nextLimb, i);
-            usedBits = usedBits.or(digit);
-        }
-        return usedBits.reduceLanes(VectorOperators.OR) != 0;
     }
 
     private static long[][] allocateLimbs(int limbCount, int count) {

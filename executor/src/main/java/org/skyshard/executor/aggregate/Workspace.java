@@ -13,8 +13,6 @@ final class Workspace {
 
     final double[] firstValues;
     final double[] secondValues;
-    final double[] products;
-    final double[] productErrors;
     final double[] residuals;
     final long[] keys;
     final long[] digits;
@@ -24,8 +22,6 @@ final class Workspace {
         this.capacity = capacity;
         firstValues = new double[capacity + PADDING];
         secondValues = new double[capacity + PADDING];
-        products = new double[capacity + PADDING];
-        productErrors = new double[capacity + PADDING];
         residuals = new double[capacity + PADDING];
         keys = new long[capacity + PADDING];
         digits = new long[capacity + PADDING];

@@ -1,55 +1,35 @@
 package org.skyshard.executor.window;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.Vectors;
-import org.skyshard.executor.aggregate.Indexes;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.aggregate.ClusterDivider;
+import org.skyshard.executor.aggregate.Clusters;
+import org.skyshard.executor.aggregate.SegmentSorter;
 import org.skyshard.executor.aggregate.Segments;
 import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.sort.RowComparator;
-import org.skyshard.executor.sort.RowSorter;
-import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Window;
 
-/** Brings each cluster of a batch into window order. */
+/** Divides the clusters of a batch into partitions, and brings each into window order. */
 final class ClusterSorter {
     private final List<SortKey> orderKeys;
-    /** The partition columns other than the clustered one. */
-    private final List<Integer> partitionColumns = new ArrayList<>();
+    private final ClusterDivider divider;
 
-    private final List<SortKey> sortKeys = new ArrayList<>();
-
-    ClusterSorter(Window window) {
+    ClusterSorter(Window window, List<DataType> inputTypes) {
         orderKeys = window.getOrderKeysList();
-        for (int column : window.getPartitionColumnsList()) {
-            if (column != window.getClusteredColumn()) {
-                partitionColumns.add(column);
-                sortKeys.add(SortKey.newBuilder().setColumn(column).build());
-            }
-        }
-        sortKeys.addAll(orderKeys);
+        divider = new ClusterDivider(inputTypes, window.getPartitionColumnsList(), window.getClusteredColumn());
     }
 
-    OrderedRows sortClusters(RowBatch batch, Segments clusters) {
-        int[] rows = batch.getSelection().getRows();
-        int count = clusters.getPositionCount();
-        if (!sortKeys.isEmpty()) {
-            List<ColumnVector> columns = new ArrayList<>();
-            List<SortKey> keys = new ArrayList<>();
-            columns.add(new IntColumn(clusters.computeSegmentIndexes(), null));
-            keys.add(SortKey.getDefaultInstance());
-            for (SortKey key : sortKeys) {
-                columns.add(Vectors.gather(batch.getColumn(key.getColumn()), rows, count));
-                keys.add(key);
-            }
-            int[] order = RowSorter.sortRows(new Batch(count, columns), RowComparator.renumberKeys(keys));
-            rows = Indexes.gatherElements(rows, order, count);
+    OrderedRows sortClusters(RowBatch batch, Clusters clusters) {
+        if (divider.hasSubkey()) {
+            ClusterDivider.Division division = divider.divideClusters(batch, clusters);
+            return sortPartitions(batch, division.rows(), division.segments());
         }
-        Segments partitions = clusters.splitByKeys(RowCopier.viewColumns(batch, partitionColumns), rows);
-        return new OrderedRows(batch, orderKeys, rows, partitions);
+        return sortPartitions(batch, batch.getSelection().getRows(), clusters.segments());
+    }
+
+    private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions) {
+        int[] sorted = orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions);
+        return new OrderedRows(batch, orderKeys, sorted, partitions);
     }
 }

@@ -1,6 +1,7 @@
 package org.skyshard.executor.window;
 
 import java.util.List;
+import org.skyshard.common.DataType;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.aggregate.ClusterAligner;
 import org.skyshard.executor.operator.Operator;
@@ -15,10 +16,11 @@ final class ClusteredWindowOperator implements Operator {
 
     ClusteredWindowOperator(PlanNode node, ExecutionContext context, Operator downstream) {
         this.downstream = downstream;
-        ClusterSorter sorter = new ClusterSorter(node.getWindow());
+        List<DataType> inputTypes = PlanTypes.getOutputTypes(node.getInputs(0));
+        ClusterSorter sorter = new ClusterSorter(node.getWindow(), inputTypes);
         WindowEvaluator evaluator = new WindowEvaluator(node, context);
         aligner = new ClusterAligner(
-                PlanTypes.getOutputTypes(node.getInputs(0)),
+                inputTypes,
                 List.of(node.getWindow().getClusteredColumn()),
                 context.getMemory(),
                 (batch, clusters) -> downstream.consume(evaluator.appendCalls(sorter.sortClusters(batch, clusters))));

@@ -38,8 +38,8 @@ final class SortingWindowOperator implements Operator {
         aligner = new ClusterAligner(
                 types, window.getPartitionColumnsList(), context.getMemory(), (batch, partitions) -> {
                     int[] rows = batch.getSelection().getRows();
-                    downstream.consume(
-                            evaluator.appendCalls(new OrderedRows(batch, window.getOrderKeysList(), rows, partitions)));
+                    downstream.consume(evaluator.appendCalls(
+                            new OrderedRows(batch, window.getOrderKeysList(), rows, partitions.segments())));
                 });
     }
 

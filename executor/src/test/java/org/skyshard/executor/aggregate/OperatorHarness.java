@@ -68,7 +68,10 @@ public final class OperatorHarness implements ExecutionContext {
         try (Operator operator = node.hasWindow()
                 ? WindowOperators.create(node, this, collector)
                 : AggregateOperators.create(node, this, collector)) {
-            input.forEach(operator::consume);
+            for (RowBatch batch : input) {
+                fillWorkspace(batch.getRowCount());
+                operator.consume(batch);
+            }
             operator.finishUnit();
             operator.flush();
         }
@@ -111,6 +114,17 @@ public final class OperatorHarness implements ExecutionContext {
     @Override
     public BatchSource openInput(int stageId, int partition) {
         throw new UnsupportedOperationException();
+    }
+
+    /** Leaves the worst contents that an earlier query could have left in the thread's temporary arrays. */
+    private void fillWorkspace(int rowCount) {
+        Workspace workspace = Workspace.getInstance(rowCount);
+        int end = rowCount + Workspace.PADDING;
+        for (double[] values : List.of(workspace.firstValues, workspace.secondValues, workspace.residuals)) {
+            Arrays.fill(values, 0, end, random.nextBoolean() ? Double.NaN : Double.POSITIVE_INFINITY);
+        }
+        Arrays.fill(workspace.keys, 0, end, random.nextLong());
+        Arrays.fill(workspace.digits, 0, end, random.nextLong());
     }
 
     private static boolean startsRun(List<List<Object>> rows, int index, int column) {

@@ -1,0 +1,49 @@
+package org.skyshard.executor.aggregate;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Bitmaps;
+
+/** Vector loops over row indexes and small integer codes. */
+final class RowKernels {
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int LANES = INTS.length();
+    private static final int[] LANE_INDEXES = IntVector.zero(INTS).addIndex(1).toArray();
+
+    private RowKernels() {}
+
+    /** Returns the bitmap of the first {@code count} codes that equal {@code code}. */
+    static long[] findCode(int[] codes, int count, int code) {
+        long[] bitmap = Bitmaps.allocate(count);
+        for (int word = 0; word < count >>> 6; word++) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += LANES) {
+                bits |= IntVector.fromArray(INTS, codes, (word << 6) + i)
+                                .eq(code)
+                                .toLong()
+                        << i;
+            }
+            bitmap[word] = bits;
+        }
+        for (int i = count & -Long.SIZE; i < count; i++) {
+            bitmap[i >>> 6] |= (codes[i] == code ? 1L : 0) << i;
+        }
+        return bitmap;
+    }
+
+    /** Writes the indexes of the set bits from {@code offset} on, and returns the end. The output needs padding. */
+    static int appendRows(long[] bitmap, int[] output, int offset) {
+        IntVector rows = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+        int end = offset;
+        for (long word : bitmap) {
+            for (int i = 0; i < Long.SIZE; i += LANES) {
+                long bits = word >>> i & (1L << LANES) - 1;
+                rows.compress(VectorMask.fromLong(INTS, bits)).intoArray(output, end);
+                end += Long.bitCount(bits);
+                rows = rows.add(LANES);
+            }
+        }
+        return end;
+    }
+}
