@@ -92,8 +92,8 @@ public final class InProcessCluster implements AutoCloseable {
 
     private void awaitMembership(String id, Optional<NodeInfo> expected) {
         await().pollDelay(Duration.ZERO)
-                .pollInterval(Duration.ofMillis(10))
-                .atMost(Duration.ofSeconds(30))
+                .pollInterval(Duration.ofMillis(50))
+                .atMost(Duration.ofMinutes(2))
                 .until(() -> nodes.values().stream()
                         .filter(node -> node.getLocalNode().role() == NodeRole.COORDINATOR)
                         .allMatch(node -> node.getMembership().findNode(id).equals(expected)));

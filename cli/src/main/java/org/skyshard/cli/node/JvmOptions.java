@@ -1,5 +1,6 @@
 package org.skyshard.cli.node;
 
+import com.google.common.collect.Lists;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class JvmOptions {
                             + " bytes");
         }
         long heapMegabytes = heapBytes >> 20;
-        return List.of(
+        List<String> options = Lists.newArrayList(
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
@@ -49,5 +50,9 @@ public final class JvmOptions {
                 "-Dio.netty.eventLoopThreads=2",
                 // A virtual thread keeps its carrier during file I/O.
                 "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, coreCount));
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        return options;
     }
 }

@@ -6,7 +6,7 @@ import java.util.Collection;
 /**
  * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.
  *
- * <p>A write returns once the file is fsynced in {@code replicaCount} failure domains, or in all that have a registered
+ * <p>A write returns once the file is fsynced in {@code replicaCount} failure domains, or in all that have a usable
  * worker if there are fewer. If the cluster has ever had two failure domains, a write with {@code replicaCount >= 2}
  * that reaches only one fails with UNAVAILABLE.
  */

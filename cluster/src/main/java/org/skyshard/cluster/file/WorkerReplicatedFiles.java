@@ -101,9 +101,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                     "none of the workers " + reference.holderIds() + " is live and has an intact replica of "
                             + file.name());
         }
-        List<NodeInfo> retained = intactHolders.stream()
-                .filter(holder -> !isDraining.test(holder.id()))
-                .toList();
+        List<NodeInfo> retained =
+                intactHolders.stream().filter(createEligibilityFilter()).toList();
         FileReference repaired =
                 addReplicas(file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders));
         if (repaired.holderIds().size() >= replicaCount) {
@@ -135,6 +134,20 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return deleteByPrefix(prefix, Lists.transform(membership.getWorkers(), NodeInfo::id));
     }
 
+    /** Rejects draining workers, unless the others are in fewer than two failure domains. */
+    private Predicate<NodeInfo> createEligibilityFilter() {
+        Predicate<NodeInfo> isActive = worker -> !isDraining.test(worker.id());
+        return membership.getWorkers().stream()
+                                .filter(isActive)
+                                .map(NodeInfo::failureDomain)
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        < 2
+                ? _ -> true
+                : isActive;
+    }
+
     private FailoverFileStream openStream(FileReference reference) {
         List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
         Collections.shuffle(holders);
@@ -156,8 +169,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (holdersByDomain.size() < replicaCount) {
             List<NodeInfo> candidates = membership.getWorkers().stream()
-                    .filter(worker ->
-                            !holdersByDomain.containsKey(worker.failureDomain()) && !isDraining.test(worker.id()))
+                    .filter(worker -> !holdersByDomain.containsKey(worker.failureDomain()))
+                    .filter(createEligibilityFilter())
                     .toList();
             List<NodeInfo> targets =
                     chooseTargets(candidates, failures.keySet(), replicaCount - holdersByDomain.size());
@@ -168,15 +181,17 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
             }
             boolean durable = holdersByDomain.size() >= 2
                     || (holdersByDomain.size() == 1 && NodeRegistration.countKnownFailureDomains(metadata) < 2);
-            // A full disk, unlike a dead worker, stays registered, so waiting for it would fail every write.
+            // The candidates have all failed. A dead one soon leaves the membership; one with a full disk does not.
+            boolean timedOut = System.nanoTime() - deadlineNanos > 0;
             if (durable
-                    && candidates.stream()
-                            .allMatch(worker ->
-                                    requireNonNull(failures.get(worker.id())).getCode()
-                                            == ErrorCode.RESOURCE_EXHAUSTED)) {
+                    && (timedOut
+                            || candidates.stream()
+                                    .allMatch(worker -> requireNonNull(failures.get(worker.id()))
+                                                    .getCode()
+                                            == ErrorCode.RESOURCE_EXHAUSTED))) {
                 break;
             }
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (timedOut) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "file " + file.name() + " is stored in only " + holdersByDomain.size() + " of " + replicaCount

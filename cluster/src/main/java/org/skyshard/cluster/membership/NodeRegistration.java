@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.BackgroundTask;
-import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
@@ -64,10 +63,8 @@ public final class NodeRegistration implements Subscription {
         return store.getValue(getPath(nodeId)).map(value -> NodeInfo.parseBytes(value.data()));
     }
 
-    static List<NodeInfo> readAllNodes(MetadataStore store) {
-        return Concurrency.mapInParallel(listNodeIds(store), id -> readNode(store, id)).stream()
-                .flatMap(Optional::stream)
-                .toList();
+    static List<NodeInfo> readAllNodes(ZooKeeperStore store) {
+        return store.readChildren(NODES_PATH).stream().map(NodeInfo::parseBytes).toList();
     }
 
     @Override

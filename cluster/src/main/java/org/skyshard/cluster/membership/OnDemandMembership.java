@@ -1,61 +1,47 @@
 package org.skyshard.cluster.membership;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** The workers' {@link Membership}: entries are read when needed and cached briefly. Only a full list is expensive. */
+/**
+ * The workers' {@link Membership}, which costs nothing while it is unused. While it is used, one small request per
+ * interval checks whether any node has come or gone, and only then are all entries read, in batches.
+ */
 public final class OnDemandMembership implements Membership {
-    private static final long NODE_CACHE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long LIST_CACHE_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record CachedNode(NodeInfo node, long readNanos) {}
+    /** Keeps the total rate of requests constant in a large cluster. */
+    private static final long CHECK_INTERVAL_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final ZooKeeperStore store;
-    private final Map<String, CachedNode> cachedNodes = new ConcurrentHashMap<>();
-    private List<NodeInfo> workers = List.of();
-    private List<NodeInfo> coordinators = List.of();
-    private long listExpiryNanos = System.nanoTime();
+    private MembershipView view = MembershipView.EMPTY;
+    private long viewVersion = -1;
+    private long nextCheckNanos = System.nanoTime();
 
     public OnDemandMembership(ZooKeeperStore store) {
         this.store = store;
     }
 
     @Override
-    public synchronized List<NodeInfo> getWorkers() {
-        refreshLists();
-        return workers;
+    public List<NodeInfo> getWorkers() {
+        return refreshView().workers();
     }
 
     @Override
-    public synchronized List<NodeInfo> getCoordinators() {
-        refreshLists();
-        return coordinators;
+    public List<NodeInfo> getCoordinators() {
+        return refreshView().coordinators();
     }
 
     @Override
     public Optional<NodeInfo> findNode(String nodeId) {
-        CachedNode cached = cachedNodes.get(nodeId);
-        if (cached != null && (!store.isConnected() || System.nanoTime() - cached.readNanos() < NODE_CACHE_NANOS)) {
-            return Optional.of(cached.node());
-        }
-        try {
-            Optional<NodeInfo> node = NodeRegistration.readNode(store, nodeId);
-            node.ifPresentOrElse(
-                    found -> cachedNodes.put(nodeId, new CachedNode(found, System.nanoTime())),
-                    () -> cachedNodes.remove(nodeId));
-            return node;
-        } catch (SkyshardException failure) {
-            return Optional.ofNullable(cached).map(CachedNode::node).or(() -> {
-                throw failure;
-            });
-        }
+        // A node that is not in the view may have registered since.
+        return Optional.ofNullable(refreshView().nodes().get(nodeId))
+                .or(() -> store.isConnected() ? NodeRegistration.readNode(store, nodeId) : Optional.empty());
     }
 
     @Override
@@ -68,17 +54,25 @@ public final class OnDemandMembership implements Membership {
         return store.addConnectionListener(listener);
     }
 
-    private void refreshLists() {
-        if (store.isConnected() && System.nanoTime() - listExpiryNanos >= 0) {
-            List<NodeInfo> nodes = NodeRegistration.readAllNodes(store);
-            List<NodeInfo> currentWorkers = nodes.stream()
-                    .filter(node -> node.role() == NodeRole.WORKER)
-                    .toList();
-            workers = currentWorkers.equals(workers) ? workers : currentWorkers;
-            coordinators = nodes.stream()
-                    .filter(node -> node.role() == NodeRole.COORDINATOR)
-                    .toList();
-            listExpiryNanos = System.nanoTime() + LIST_CACHE_NANOS_PER_NODE * nodes.size();
+    private synchronized MembershipView refreshView() {
+        if (store.isConnected() && System.nanoTime() - nextCheckNanos >= 0) {
+            try {
+                long version = store.getChildrenVersion(NodeRegistration.NODES_PATH);
+                if (version != viewVersion) {
+                    view = view.replaceNodes(NodeRegistration.readAllNodes(store));
+                    viewVersion = version;
+                }
+            } catch (SkyshardException failure) {
+                // Without a quorum the view keeps its last state.
+                if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+                    throw failure;
+                }
+            }
+            nextCheckNanos = System.nanoTime()
+                    + Math.max(
+                            MIN_CHECK_INTERVAL_NANOS,
+                            CHECK_INTERVAL_NANOS_PER_NODE * view.nodes().size());
         }
+        return view;
     }
 }

@@ -1,14 +1,12 @@
 package org.skyshard.cluster.membership;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.skyshard.cluster.BackgroundTask;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.slf4j.Logger;
@@ -18,14 +16,12 @@ import org.slf4j.LoggerFactory;
 public final class WatchedMembership implements Membership, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WatchedMembership.class);
 
-    private record View(Map<String, NodeInfo> nodes, List<NodeInfo> workers, List<NodeInfo> coordinators) {}
-
     private final ZooKeeperStore store;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final BackgroundTask notifier =
             new BackgroundTask("membership-listeners", Duration.ofDays(1), () -> listeners.forEach(Runnable::run));
     private final Subscription watch;
-    private volatile View view = new View(Map.of(), List.of(), List.of());
+    private volatile MembershipView view = MembershipView.EMPTY;
 
     /** Returns once the view is loaded. */
     public WatchedMembership(ZooKeeperStore store) {
@@ -74,7 +70,7 @@ public final class WatchedMembership implements Membership, AutoCloseable {
     }
 
     private synchronized void reloadPath(String path) {
-        View previous = view;
+        MembershipView previous = view;
         Map<String, NodeInfo> nodes = new HashMap<>();
         if (path.equals(NodeRegistration.NODES_PATH)) {
             NodeRegistration.readAllNodes(store).forEach(node -> nodes.put(node.id(), node));
@@ -87,19 +83,8 @@ public final class WatchedMembership implements Membership, AutoCloseable {
                             node -> nodes.put(nodeId, node), () -> LOG.info("node {} is no longer registered", nodeId));
         }
         if (!nodes.equals(previous.nodes())) {
-            view = new View(
-                    nodes,
-                    selectRole(nodes, NodeRole.WORKER, previous.workers()),
-                    selectRole(nodes, NodeRole.COORDINATOR, previous.coordinators()));
+            view = previous.replaceNodes(nodes.values());
             notifier.requestRun();
         }
-    }
-
-    private static List<NodeInfo> selectRole(Map<String, NodeInfo> nodes, NodeRole role, List<NodeInfo> previous) {
-        List<NodeInfo> selected = nodes.values().stream()
-                .filter(node -> node.role() == role)
-                .sorted(Comparator.comparing(NodeInfo::id))
-                .toList();
-        return selected.equals(previous) ? previous : selected;
     }
 }

@@ -1,6 +1,7 @@
 package org.skyshard.cluster.metadata;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
     private static final int OPERATION_OVERHEAD_BYTES = 64;
+    private static final int READ_BATCH_SIZE = 500;
     private static final byte[] NO_DATA = {};
 
     @FunctionalInterface
@@ -114,6 +116,25 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 return List.of();
             }
         });
+    }
+
+    /** Returns a number that changes whenever a child of {@code path} is created or deleted. */
+    public long getChildrenVersion(String path) {
+        return sendIdempotent(client -> Optional.ofNullable(client.exists(path, false))
+                .map(Stat::getPzxid)
+                .orElse(0L));
+    }
+
+    /** Returns the data of the children of {@code path}, each of which must be under 1 kB, with few requests. */
+    public List<byte[]> readChildren(String path) {
+        List<Op> reads = listChildren(path).stream()
+                .map(name -> Op.getData(path + "/" + name))
+                .toList();
+        return Lists.partition(reads, READ_BATCH_SIZE).stream()
+                .flatMap(batch -> sendIdempotent(client -> client.multi(batch)).stream())
+                .filter(OpResult.GetDataResult.class::isInstance)
+                .map(result -> ((OpResult.GetDataResult) result).getData())
+                .toList();
     }
 
     @Override

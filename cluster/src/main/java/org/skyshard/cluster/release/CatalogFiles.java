@@ -2,8 +2,6 @@ package org.skyshard.cluster.release;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,7 +21,8 @@ import org.skyshard.storage.StoredFile;
 
 /**
  * The manifests and placements that the catalog refers to. Every node keeps a durable copy of each, so a release stays
- * usable as long as any node survives. Thread-safe.
+ * usable as long as any node survives. Former placements stay until the release is dropped, because a metadata backup
+ * may refer to them. Thread-safe.
  */
 final class CatalogFiles {
     private static final int MIN_REPLICA_COUNT = 3;
@@ -36,7 +35,7 @@ final class CatalogFiles {
         this.services = services;
     }
 
-    static String getPlacementDirectory(String releaseDirectory) {
+    private static String getPlacementDirectory(String releaseDirectory) {
         return releaseDirectory + "/.placements";
     }
 
@@ -97,19 +96,6 @@ final class CatalogFiles {
                 .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
     }
 
-    /** Deletes the local placement files that {@code release} does not refer to and that are older than a day. */
-    void deleteOldPlacements(ReleaseRecord release) {
-        String directory = getPlacementDirectory(release.getDirectory());
-        // The age protects a file that is written but not yet committed. Its writer also keeps a copy, so one wrong
-        // clock loses nothing.
-        long cutoffMillis = Instant.now().minus(Duration.ofDays(1)).toEpochMilli();
-        services.files().listDirectory(directory).stream()
-                .map(name -> directory + "/" + name)
-                .filter(name -> !refersToPlacement(release, name)
-                        && services.files().resolvePath(name).toFile().lastModified() < cutoffMillis)
-                .forEach(services.files()::deleteByPrefix);
-    }
-
     private static boolean refersToPlacement(ReleaseRecord release, String name) {
         return name.equals(release.getPlacement().getName())
                 || name.equals(release.getTargetPlacement().getName());
@@ -121,7 +107,7 @@ final class CatalogFiles {
     }
 
     private FileReferenceMessage writeFile(String name, byte[] data) {
-        services.files().writeFile(name, data);
+
         return services.replicatedFiles()
                 .writeFile(name, data, MIN_REPLICA_COUNT)
                 .toMessage();

@@ -213,7 +213,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
             try {
                 catalogFiles.loadManifest(release);
                 getPlacementCell(release).set(catalogFiles.loadPlacement(release.getPlacement()));
-                catalogFiles.deleteOldPlacements(release);
+
             } catch (SkyshardException failure) {
                 LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());
             }

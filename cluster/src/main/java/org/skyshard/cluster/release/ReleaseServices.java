@@ -1,12 +1,11 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.skyshard.cluster.Counters;
 import org.skyshard.cluster.Settings;
@@ -47,16 +46,17 @@ public record ReleaseServices(
                 .iterator();
     }
 
-    /**
-     * Returns the sources of a file that every node stores. Random nodes come first, so that the file spreads from node
-     * to node instead of overloading its first holders; all other nodes come last, in case those are down.
-     */
+    /** Returns the sources of a file that every node stores: its first holders and, only if those fail, all others. */
     Iterator<NodeInfo> iterateSharedFileSources(List<String> holderIds) {
-        List<String> nodeIds = new ArrayList<>(NodeRegistration.listNodeIds(metadata));
-        Collections.shuffle(nodeIds);
-        Set<String> ordered = new LinkedHashSet<>(nodeIds.subList(0, Math.min(2, nodeIds.size() / 16)));
-        ordered.addAll(holderIds);
-        ordered.addAll(nodeIds);
-        return iteratePeers(ordered.stream());
+        Iterable<NodeInfo> others = () ->
+                iteratePeers(shuffleIds(NodeRegistration.listNodeIds(metadata)).filter(id -> !holderIds.contains(id)));
+        return Iterables.<NodeInfo>concat(() -> iteratePeers(shuffleIds(holderIds)), others)
+                .iterator();
+    }
+
+    private static Stream<String> shuffleIds(List<String> nodeIds) {
+        List<String> shuffled = new ArrayList<>(nodeIds);
+        Collections.shuffle(shuffled);
+        return shuffled.stream();
     }
 }

@@ -191,7 +191,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
             replicasByHash.put(
                     release.getManifestHash(),
                     new ReleaseReplicas(inventory, inventory.sweepDirectory(), System.nanoTime()));
-            catalogFiles.deleteOldPlacements(release);
+
             return true;
         } catch (SkyshardException failure) {
             LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.MetadataOperation.Check;
@@ -60,6 +61,13 @@ class ZooKeeperStoreTest {
     void keepsMembershipWithoutQuorumAndRecoversAfterSessionExpiry() throws IOException {
         ClusterRuntime coordinator = cluster.startNode("coordinator-0");
         NodeInfo worker = cluster.startNode("worker-0").getLocalNode();
+        Membership workerView = cluster.getNode("worker-0").getMembership();
+        assertThat(workerView.getCoordinators()).containsExactly(coordinator.getLocalNode());
+        assertThat(cluster.startNode("worker-1").getLocalNode())
+                .isEqualTo(workerView.findNode("worker-1").orElseThrow());
+        await().until(() -> workerView.getWorkers().size() == 2);
+        cluster.stopNode("worker-1");
+        await().until(() -> workerView.findNode("worker-1").isEmpty());
         Set<String> changedPaths = ConcurrentHashMap.newKeySet();
         MetadataStore store = coordinator.getMetadataStore();
         store.watchSubtree("/watched", changedPaths::add);

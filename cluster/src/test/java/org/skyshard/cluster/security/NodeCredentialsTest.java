@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeConfiguration;
@@ -26,6 +27,7 @@ import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.Lane;
 
+@Isolated("ZooKeeper selects its transport by a system property")
 class NodeCredentialsTest {
     private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
 
