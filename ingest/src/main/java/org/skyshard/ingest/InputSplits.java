@@ -56,7 +56,8 @@ public final class InputSplits {
                 split.getRowCount(),
                 split.getStartByte(),
                 split.getEndByte(),
-                split.getDecimalComma());
+                split.getDecimalComma(),
+                split.getColumnar());
     }
 
     /** The unit of the phase INSPECT. */
@@ -72,7 +73,8 @@ public final class InputSplits {
                     .setRowCount(split.rowCount())
                     .setStartByte(split.startByte())
                     .setEndByte(split.endByte())
-                    .setDecimalComma(split.decimalComma()));
+                    .setDecimalComma(split.decimalComma())
+                    .setColumnar(split.columnar()));
         }
         return result.build();
     }

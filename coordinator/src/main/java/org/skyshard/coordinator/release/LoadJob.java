@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
@@ -38,6 +40,7 @@ final class LoadJob {
     private static final int FORMAT_VERSION = 1;
     private static final int MAXIMUM_FAILURE_COUNT = 10;
     private static final int MAXIMUM_INTERNAL_FAILURE_COUNT = 3;
+    private static final int MAXIMUM_CRASH_COUNT = 2;
     private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
     private static final long MINIMUM_SEGMENT_BYTES = 4 << 20;
@@ -133,6 +136,7 @@ final class LoadJob {
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
         long bestUnitCount = 0;
+        Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
             PhaseRunner runner =
                     new PhaseRunner(runtime, directory, progress, this::checkStillLoading, verifyChecksums);
@@ -151,6 +155,18 @@ final class LoadJob {
                 if (runner.getAcceptedUnitCount() > bestUnitCount) {
                     bestUnitCount = runner.getAcceptedUnitCount();
                     failureCount = 1;
+                    attemptedWorkers.clear();
+                }
+                attemptedWorkers.addAll(runner.getWorkers());
+                if (!runner.getWorkers().isEmpty()
+                        && failureCount > MAXIMUM_CRASH_COUNT
+                        && attemptedWorkers.size() - runner.getWorkers().size() >= MAXIMUM_CRASH_COUNT) {
+                    // The same unit may be crashing one worker after another.
+                    throw new SkyshardException(
+                            e.getCode(),
+                            "workers failed in " + failureCount
+                                    + " attempts without progress, perhaps for lack of memory: " + e.getMessage(),
+                            e);
                 }
                 int limit = e.getCode() == ErrorCode.INTERNAL ? MAXIMUM_INTERNAL_FAILURE_COUNT : MAXIMUM_FAILURE_COUNT;
                 if (isInputError(e)

@@ -163,6 +163,9 @@ public final class SchemaResolver {
             throw table.name()
                     .createError("the ID, ra and dec of table " + table.name().text() + " must be different columns");
         }
+        applyDefaults(idColumn, "", table.kind() == TableKind.CHILD ? "meta.id.parent" : "meta.id;meta.main");
+        applyDefaults(raColumn, "deg", "pos.eq.ra;meta.main");
+        applyDefaults(decColumn, "deg", "pos.eq.dec;meta.main");
         return new TableSchema(
                 table.name().text(),
                 table.kind(),
@@ -174,6 +177,21 @@ public final class SchemaResolver {
                 getParent(),
                 0,
                 List.of());
+    }
+
+    /** Clients find a table's ID and position by their UCDs. */
+    private void applyDefaults(int index, String unit, String ucd) {
+        if (index != TableSchema.NO_COLUMN) {
+            ColumnSchema column = columns.get(index);
+            columns.set(
+                    index,
+                    new ColumnSchema(
+                            column.name(),
+                            column.type(),
+                            column.unit().isEmpty() ? unit : column.unit(),
+                            column.ucd().isEmpty() ? ucd : column.ucd(),
+                            column.description()));
+        }
     }
 
     private String getParent() {

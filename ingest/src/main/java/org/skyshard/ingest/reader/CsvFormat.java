@@ -13,19 +13,35 @@ import org.skyshard.common.vector.Batch;
 
 /** Delimited text. Types are inferred from every row, so a late value never contradicts them. */
 final class CsvFormat implements TableFormat {
+    private static final long DEFAULT_SPLIT_BYTES = 32 << 20;
+
+    private final long splitBytes;
+
+    CsvFormat() {
+        this(DEFAULT_SPLIT_BYTES);
+    }
+
+    CsvFormat(long splitBytes) {
+        this.splitBytes = splitBytes;
+    }
+
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
         CsvHeader header = CsvHeader.detectHeader(file);
-        try (CsvRows rows = new CsvRows(file, header)) {
+        CsvSplitter splitter = new CsvSplitter(file, splitBytes);
+        try (CsvRows rows = new CsvRows(file, header, splitter, true)) {
             List<String> names = rows.getNames();
             List<TypeInference> inferences =
                     Stream.generate(TypeInference::new).limit(names.size()).toList();
             long rowCount = 0;
             for (CsvRow row; (row = rows.readRow()) != null; rowCount++) {
+                splitter.addRow(rowCount, rows.getLineNumber(row));
                 for (int column = 0; column < names.size(); column++) {
                     inferences
                             .get(column)
-                            .add(TextValues.normalizeText(row.fields().get(column)));
+                            .add(
+                                    TextValues.normalizeText(row.fields().get(column)),
+                                    row.quoted().get(column));
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
@@ -43,18 +59,26 @@ final class CsvFormat implements TableFormat {
                     untypedColumns.add(column);
                 }
                 columns.add(new ColumnSchema(
-                        names.get(column), type == null ? DataType.DOUBLE : type, header.getUnit(column), "", ""));
+                        names.get(column),
+                        type == null ? inference.getFallbackType() : type,
+                        header.getUnit(column),
+                        "",
+                        ""));
             }
-            return new FileLayout(columns, untypedColumns, List.of(FileSplit.createWholeFile(rowCount, decimalComma)));
+            return new FileLayout(columns, untypedColumns, splitter.createSplits(rowCount, decimalComma));
         }
     }
 
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        try (CsvRows rows = new CsvRows(file, CsvHeader.detectHeader(file))) {
+        try (CsvRows rows = new CsvRows(
+                file,
+                CsvHeader.detectHeader(file),
+                file.openRange(split.startByte(), split.endByte()),
+                split.startByte() == 0)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
-            RowCollector collector = new RowCollector(file, columns, consumer);
+            RowCollector collector = new RowCollector(file, split, columns, consumer);
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);

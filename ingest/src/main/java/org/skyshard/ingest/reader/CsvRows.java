@@ -3,20 +3,34 @@ package org.skyshard.ingest.reader;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** The data rows of a delimited text file, without comments, empty rows and repetitions of the header. */
 final class CsvRows implements AutoCloseable {
+    /** A last line that is appended to the text. The parser accepts an unclosed quote, which then consumes this line. */
+    private static final String END_MARKER = "\uFFFF";
+
     private final TableFile file;
     private final CsvHeader header;
+    private final long lineOffset;
+    private final BufferedReader text;
     private final CsvReader<CsvRow> reader;
     private final Iterator<CsvRow> rows;
     private final List<String> names = new ArrayList<>();
 
     CsvRows(TableFile file, CsvHeader header) throws IOException {
+        this(file, header, file.openStream(), true);
+    }
+
+    /** Takes ownership of {@code bytes}, which start either at the start of the file or at a data row. */
+    CsvRows(TableFile file, CsvHeader header, InputStream bytes, boolean isFileStart) throws IOException {
+        lineOffset = isFileStart ? header.names().lineNumber() - 1 : header.lastLineNumber();
         this.file = file;
         this.header = header;
         List<String> fields = header.names().fields();
@@ -31,16 +45,22 @@ final class CsvRows implements AutoCloseable {
             names.add(name.isEmpty() ? "col" + (column + 1) : name);
         }
         // The lines before the header are skipped as text, because they need not be valid CSV.
-        BufferedReader text = new BufferedReader(file.openText());
-        for (long line = 1; line < header.names().lineNumber(); line++) {
+        text = new BufferedReader(TableFile.decodeText(bytes));
+        for (long line = 1; isFileStart && line < header.names().lineNumber(); line++) {
             text.readLine();
         }
-        reader = CsvRow.createReader(text, header.delimiter(), false);
+        reader = CsvRow.createReader(
+                new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter(), false);
         rows = reader.iterator();
     }
 
     List<String> getNames() {
         return names;
+    }
+
+    /** Returns the line in the file, if the rows were read from its start. */
+    long getLineNumber(CsvRow row) {
+        return lineOffset + row.lineNumber();
     }
 
     /** Returns the next row, which has a field for each name, or null at the end. */
@@ -49,7 +69,13 @@ final class CsvRows implements AutoCloseable {
         while (rows.hasNext()) {
             CsvRow row = rows.next();
             List<String> fields = row.fields();
-            long lineNumber = header.names().lineNumber() - 1 + row.lineNumber();
+            long lineNumber = getLineNumber(row);
+            if (fields.getLast().endsWith(END_MARKER) && !rows.hasNext()) {
+                if (fields.equals(List.of(END_MARKER))) {
+                    break;
+                }
+                throw file.createError("line " + lineNumber + " has a quote that is never closed");
+            }
             if (lineNumber <= header.lastLineNumber()
                     || fields.getFirst().isEmpty()
                             && row.getPopulatedCount() == 0
@@ -73,6 +99,8 @@ final class CsvRows implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        reader.close();
+        try (text) {
+            reader.close();
+        }
     }
 }

@@ -34,7 +34,7 @@ final class EcsvFormat implements TableFormat {
                         .map(EcsvFormat::describeColumn)
                         .toList(),
                 Set.of(),
-                List.of(FileSplit.createWholeFile(rowCount, false)));
+                List.of(FileSplit.createWholeFile(rowCount)));
     }
 
     @Override
@@ -43,7 +43,7 @@ final class EcsvFormat implements TableFormat {
         try (CsvRows rows =
                 new CsvRows(file, CsvHeader.findFirstRow(file, readHeader(file).getDelimiter()))) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
-            RowCollector collector = new RowCollector(file, columns, consumer);
+            RowCollector collector = new RowCollector(file, split, columns, consumer);
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);

@@ -3,11 +3,23 @@ package org.skyshard.ingest.reader;
 /**
  * Consecutive rows of a file that can be read without the others.
  *
- * @param startByte with {@code endByte}, the range of a Parquet file's row groups; unused in other formats
+ * @param startByte with {@code endByte}, the range of a Parquet file's row groups or of a text file's lines
  * @param decimalComma whether the numbers of a delimited text file have a decimal comma
+ * @param columnar whether reading some columns costs nothing for the others
  */
-public record FileSplit(long firstRow, long rowCount, long startByte, long endByte, boolean decimalComma) {
-    static FileSplit createWholeFile(long rowCount, boolean decimalComma) {
-        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, decimalComma);
+public record FileSplit(
+        long firstRow, long rowCount, long startByte, long endByte, boolean decimalComma, boolean columnar) {
+    /** A dictionary and two decoded pages of the usual size, which is at most 1 MB. */
+    private static final long COLUMN_BUFFER_BYTES = 4 << 20;
+
+    private static final int DECODED_VALUE_BYTES = 16;
+
+    static FileSplit createWholeFile(long rowCount) {
+        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, false);
+    }
+
+    /** Returns the heap that reading each column takes, in bytes; at least 1. */
+    public long estimateColumnMemory() {
+        return columnar ? Math.clamp(DECODED_VALUE_BYTES * rowCount, 1, COLUMN_BUFFER_BYTES) : 1;
     }
 }

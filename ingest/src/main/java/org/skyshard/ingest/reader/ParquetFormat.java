@@ -28,10 +28,7 @@ final class ParquetFormat implements TableFormat {
     private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
-    /** A column's decoded pages, if they have the usual size of at most 1 MB. */
-    private static final long COLUMN_BUFFER_BYTES = 4 << 20;
 
-    private static final int DECODED_VALUE_BYTES = 12;
     private static final int DECODER_KIBIBYTES =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
     /** Limits how many wide files this process decodes at once. */
@@ -64,9 +61,7 @@ final class ParquetFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        int kibibytes = (int) Math.min(
-                DECODER_KIBIBYTES,
-                columns.size() * Math.min(COLUMN_BUFFER_BYTES, DECODED_VALUE_BYTES * split.rowCount()) >> 10);
+        int kibibytes = (int) Math.min(DECODER_KIBIBYTES, columns.size() * split.estimateColumnMemory() >> 10);
         try {
             DECODER_MEMORY.acquire(kibibytes);
         } catch (InterruptedException e) {
@@ -133,7 +128,7 @@ final class ParquetFormat implements TableFormat {
                     ? Long.MAX_VALUE
                     : rowGroups.get(index + 1).columns().getFirst().chunkStartOffset();
             if (endByte - startByte >= SPLIT_BYTES) {
-                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false));
+                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, true));
                 firstRow += rowCount;
                 rowCount = 0;
                 startByte = endByte;

@@ -15,7 +15,8 @@ final class RowCollector {
     private final Consumer<Batch> consumer;
     private long row;
 
-    RowCollector(TableFile file, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+    RowCollector(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        this.row = split.firstRow();
         this.builder = new BatchBuilder(ColumnTypes.getTypes(columns));
         this.converters = new ValueConverter[columns.size()];
         this.consumer = consumer;

@@ -31,13 +31,13 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTa
             columns.addAll(fileColumns);
             return _ -> {};
         });
-        return new FileLayout(columns, Set.of(), List.of(FileSplit.createWholeFile(rowCount, false)));
+        return new FileLayout(columns, Set.of(), List.of(FileSplit.createWholeFile(rowCount)));
     }
 
     @Override
     public final void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        RowCollector collector = new RowCollector(file, columns, consumer);
+        RowCollector collector = new RowCollector(file, split, columns, consumer);
         visitRows(file, fileColumns -> {
             int[] indexes = ColumnNames.findAll(file, ColumnNames.getNames(fileColumns), columns);
             return row -> {

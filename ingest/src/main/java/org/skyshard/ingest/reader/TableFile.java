@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.io.ByteStreams;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,16 +37,27 @@ public record TableFile(Path path, String name) {
         }
     }
 
-    /** Opens UTF-8 text, or UTF-16 text after its byte order mark. Malformed bytes are an error. */
-    Reader openText() throws IOException {
+    /** Opens bytes {@code [startByte, endByte)} of an uncompressed file, or with {@code startByte} 0 of any file. */
+    InputStream openRange(long startByte, long endByte) throws IOException {
+        InputStream stream = openStream();
+        stream.skipNBytes(startByte);
+        return ByteStreams.limit(stream, endByte - startByte);
+    }
+
+    /** Decodes UTF-8 text, or UTF-16 text after its byte order mark. Malformed bytes are an error. */
+    static Reader decodeText(InputStream bytes) throws IOException {
         BOMInputStream stream = BOMInputStream.builder()
-                .setInputStream(openStream())
+                .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         return new InputStreamReader(
                 stream,
                 Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
                         .newDecoder());
+    }
+
+    Reader openText() throws IOException {
+        return decodeText(openStream());
     }
 
     boolean isCompressed() throws IOException {

@@ -21,12 +21,17 @@ final class TypeInference {
     private @Nullable DataType commaType;
     private @Nullable String groupedNumber;
     private boolean hasDecimalComma;
+    private boolean hasNullWord;
     private boolean hasText;
     private boolean isWhole = true;
     private boolean exceedsDouble;
 
-    void add(String field) {
-        if (hasText || TextValues.isNullValue(field)) {
+    void add(String field, boolean isQuoted) {
+        if (hasText) {
+            return;
+        }
+        if (TextValues.isNullValue(field)) {
+            hasNullWord |= isQuoted ? !field.isEmpty() : !TextValues.isNullText(field);
             return;
         }
         DataType type = TextValues.inferType(field);
@@ -52,6 +57,11 @@ final class TypeInference {
     static boolean usesDecimalComma(List<TypeInference> columns) {
         return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
                 && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE);
+    }
+
+    /** Returns the type of a column without values: a word such as None stays text unless it is among other values. */
+    DataType getFallbackType() {
+        return hasNullWord ? DataType.VARCHAR : DataType.DOUBLE;
     }
 
     /** Returns null if the column has only NULLs. */

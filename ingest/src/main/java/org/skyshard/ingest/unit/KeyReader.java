@@ -12,6 +12,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.RowRoutes;
@@ -38,11 +39,12 @@ final class KeyReader {
         sampler = new PositionSampler(phase);
     }
 
-    UnitResult readKeys() {
+    UnitResult readKeys(ExecutionContext context) {
         SegmentReader.readSegments(
                 phase,
                 split,
                 keys,
+                context,
                 keys.kind() == TableKind.PARTITIONED ? this::writeParentKeys : this::writeChildKeys);
         return sampler.createResult();
     }

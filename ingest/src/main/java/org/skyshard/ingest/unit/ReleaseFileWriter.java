@@ -104,7 +104,7 @@ final class ReleaseFileWriter {
         // Readers push rows and the writer pulls them, so the rows pass through a spill file.
         try (SpillFile spill = new SpillFile(resources)) {
             for (InputSplit split : request.getSplitsList()) {
-                SegmentReader.readSegments(phase, split, table, (_, rows) -> spill.append(rows));
+                SegmentReader.readSegments(phase, split, table, resources, (_, rows) -> spill.append(rows));
             }
             try (BatchSource rows = isGenerated ? phase.getGenerator().generateVisits() : spill.openReader()) {
                 return UnitResult.newBuilder()

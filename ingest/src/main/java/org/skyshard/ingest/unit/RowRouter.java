@@ -7,6 +7,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.InputSplit;
@@ -30,9 +31,13 @@ final class RowRouter {
         chunks = phase.getChunks();
     }
 
-    UnitResult routeRows() {
+    UnitResult routeRows(ExecutionContext context) {
         SegmentReader.readSegments(
-                phase, split, table, table.kind() == TableKind.PARTITIONED ? this::routeParents : this::routeChildren);
+                phase,
+                split,
+                table,
+                context,
+                table.kind() == TableKind.PARTITIONED ? this::routeParents : this::routeChildren);
         return UnitResult.getDefaultInstance();
     }
 

@@ -1,17 +1,14 @@
 package org.skyshard.ingest.unit;
 
 import java.util.Objects;
-import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.proto.InputSplit;
-import org.skyshard.ingest.reader.ColumnTypes;
 import org.skyshard.ingest.reader.TableFile;
-import org.skyshard.ingest.reader.TableFiles;
 
 /**
  * Reads a split in <em>segments</em>: runs of a fixed number of rows that fit in memory. Their boundaries depend only on
@@ -28,7 +25,7 @@ final class SegmentReader {
     private final TableSchema table;
     private final int segmentRowCount;
     private final SegmentConsumer consumer;
-    private final BatchBuilder rows;
+
     private int segmentCount;
 
     private SegmentReader(LoadPhase phase, InputSplit split, TableSchema table, SegmentConsumer consumer) {
@@ -37,16 +34,20 @@ final class SegmentReader {
         this.consumer = consumer;
         file = InputSplits.getFile(split);
         segmentRowCount = phase.getContext().getTables(split.getTable()).getSegmentRowCount();
-        rows = new BatchBuilder(ColumnTypes.getTypes(table.columns()));
-        rows.reserve((int) Math.min(segmentRowCount, split.getRowCount()));
     }
 
     /** {@code table} is the split's table, or a projection of it. */
-    static void readSegments(LoadPhase phase, InputSplit split, TableSchema table, SegmentConsumer consumer) {
+    static void readSegments(
+            LoadPhase phase, InputSplit split, TableSchema table, ExecutionContext context, SegmentConsumer consumer) {
         SegmentReader reader = new SegmentReader(phase, split, table, consumer);
+        Rebatcher segments =
+                new Rebatcher(table.columns(), (int) Math.min(reader.segmentRowCount, split.getRowCount()), segment -> {
+                    context.checkCancelled();
+                    reader.acceptSegment(segment);
+                });
         InputSplits.checkUnchanged(split);
-        TableFiles.read(reader.file, InputSplits.toFileSplit(split), table.columns(), reader::append);
-        reader.flush();
+        ColumnGroups.readSplit(reader.file, InputSplits.toFileSplit(split), table.columns(), context, segments::append);
+        segments.flush();
         InputSplits.checkUnchanged(split);
     }
 
@@ -55,27 +56,9 @@ final class SegmentReader {
         return (long) segment << Integer.SIZE | row;
     }
 
-    private void append(Batch batch) {
-        for (int first = 0; first < batch.rowCount(); ) {
-            int count = Math.min(batch.rowCount() - first, segmentRowCount - rows.getRowCount());
-            rows.appendRange(batch, first, count);
-            first += count;
-            if (rows.getRowCount() == segmentRowCount) {
-                flush();
-            }
-        }
-    }
-
-    private void flush() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new SkyshardException(ErrorCode.CANCELLED, "interrupted while reading " + file.name());
-        }
-        if (rows.getRowCount() > 0) {
-            Batch segment = rows.getBatch();
-            validateRows(segment);
-            consumer.acceptSegment(split.getFirstSegment() + segmentCount++, segment);
-            rows.clear();
-        }
+    private void acceptSegment(Batch segment) {
+        validateRows(segment);
+        consumer.acceptSegment(split.getFirstSegment() + segmentCount++, segment);
     }
 
     private void validateRows(Batch segment) {

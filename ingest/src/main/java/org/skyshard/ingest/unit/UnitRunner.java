@@ -88,9 +88,9 @@ public final class UnitRunner {
             LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) {
         return switch (phase.getContext().getKey().getPhase()) {
             case INSPECT -> InputSplits.inspectFile(request.getSplits(0));
-            case READ_KEYS -> new KeyReader(phase, request.getSplits(0), output).readKeys();
+            case READ_KEYS -> new KeyReader(phase, request.getSplits(0), output).readKeys(resources);
             case RESOLVE_KEYS -> new KeyResolver(phase, request.getTable(), request.getPartition()).resolveKeys(output);
-            case ROUTE_ROWS -> new RowRouter(phase, request.getSplits(0), output).routeRows();
+            case ROUTE_ROWS -> new RowRouter(phase, request.getSplits(0), output).routeRows(resources);
             case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
             case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();
             case WRITE_REPLICATED -> new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();

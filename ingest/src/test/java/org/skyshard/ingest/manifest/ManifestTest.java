@@ -1,0 +1,124 @@
+package org.skyshard.ingest.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.TableFiles;
+
+class ManifestTest {
+    private static final String VALID = """
+            release: dr1
+            tables:
+              - {name: star, kind: partitioned, files: [star.csv], id_column: id, ra_column: ra, dec_column: dec}
+              - name: epoch
+                kind: child
+                files: ["epoch/*.csv"]
+                parent: Star
+                parent_id_column: star_id
+                columns: [{name: FLUX, type: real, unit: nJy}]
+            """;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void writeFiles() throws IOException {
+        writeFile("star.csv", "ID,RA,Dec\n1,10,20\n");
+        writeFile("epoch/a.csv", "star_id,flux,note,x\n,1,,1\n");
+        writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,late,2,1.0\n");
+        writeFile("epoch/.hidden.csv", "");
+    }
+
+    @Test
+    void mergesTheTypesOfFilesAndAppliesOverrides() throws IOException {
+        List<TableSchema> tables = resolveSchemas(VALID);
+        assertThat(ColumnTypes.getTypes(tables.getFirst().columns()))
+                .containsExactly(DataType.BIGINT, DataType.DOUBLE, DataType.DOUBLE);
+        assertThat(tables.getLast().parent()).isEqualTo("star");
+        assertThat(tables.getLast().columns())
+                .containsExactly(
+                        new ColumnSchema("star_id", DataType.BIGINT, "", "meta.id.parent", ""),
+                        new ColumnSchema("flux", DataType.REAL, "nJy", "", ""),
+                        new ColumnSchema("note", DataType.VARCHAR),
+                        new ColumnSchema("x", DataType.DOUBLE));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "release: dr1 | release: a/b | line 1, column 10: the name 'a/b' must be",
+                "release: dr1 | overlap_arcsec: 1 | line 1, column 1: the manifest lacks the required key 'release'",
+                "tables: | overlap_arcsec: -1~tables: | line 2, column 17: overlap_arcsec must be a number",
+                "[star.csv], | [star.csv, | invalid YAML: expected ',' or ']'",
+                "kind: child | kind: children | line 5, column 11: unknown kind 'children'",
+                "kind: child | kinds: child | line 5, column 5: unknown key 'kinds'",
+                "kind: child | name: again | line 5, column 5: duplicate key 'name'",
+                "name: epoch | name: STAR | line 4, column 11: duplicate table name 'STAR'",
+                "parent: Star | parent: epoch | line 7, column 13: the parent 'epoch' is not a partitioned table",
+                ", dec_column: dec | `` | line 3, column 5: a table lacks the required key 'dec_column'",
+                "ra_column: ra | ra_column: alpha | line 3, column 82: star.csv has no column 'alpha'; its columns are ID, RA, Dec",
+                "type: real | type: money | line 9, column 34: unknown type 'money'",
+                "*.csv | *.fits | line 6, column 13: no file matches 'epoch/*.fits'",
+                "[star.csv] | [star.csv, epoch/../s*.csv] | line 3, column 55: the file star.csv is listed twice",
+                "\"epoch/*.csv\" | epoch, star.csv | star.csv: has the column ID, which epoch/a.csv lacks"
+            })
+    void namesTheCauseAndPosition(String original, String replacement, String message) {
+        assertThatThrownBy(() -> resolveSchemas(VALID.replace(original, replacement.replace('~', '\n'))))
+                .isInstanceOf(SkyshardException.class)
+                .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"collection", "collection/main", "collection/main/dataset", "collection/main/**/Npix=*.parquet"})
+    void findsOnlyTheDataFilesOfAHatsCatalog(String pattern) throws IOException {
+        writeFile("collection/collection.properties", "hats_primary_table_url=main\n");
+        for (String name : List.of(
+                "main/properties",
+                "main/dataset/_metadata",
+                "main/dataset/data_thumbnail.parquet",
+                "main/dataset/Norder=0/Dir=0/Npix=4.parquet",
+                "main/dataset/Norder=1/Dir=0/Npix=9.parquet",
+                "margin/dataset/Norder=0/Dir=0/Npix=4.parquet")) {
+            writeFile("collection/" + name, "");
+        }
+        assertThat(new FilePatterns(directory).findFiles(List.of(new ManifestValue(pattern, ""))))
+                .extracting(TableFile::name)
+                .containsExactly(
+                        "collection/main/dataset/Norder=0/Dir=0/Npix=4.parquet",
+                        "collection/main/dataset/Norder=1/Dir=0/Npix=9.parquet");
+    }
+
+    private List<TableSchema> resolveSchemas(String yaml) throws IOException {
+        LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml));
+        return SchemaResolver.resolveSchemas(
+                manifest,
+                manifest.tables().stream()
+                        .map(table ->
+                                table.files().stream().map(TableFiles::inspect).toList())
+                        .toList());
+    }
+
+    private Path writeFile(String name, String text) throws IOException {
+        Files.createDirectories(directory.resolve(name).getParent());
+        return Files.writeString(directory.resolve(name), text);
+    }
+}

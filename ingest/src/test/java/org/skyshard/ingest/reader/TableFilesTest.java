@@ -1,0 +1,188 @@
+package org.skyshard.ingest.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import uk.ac.starlink.fits.FitsTableWriter;
+import uk.ac.starlink.table.ColumnInfo;
+import uk.ac.starlink.table.RowListStarTable;
+
+class TableFilesTest {
+    private static final String FIELDS =
+            "<FIELD name='id' datatype='short' unit='m' ucd='meta.id'><VALUES null='-1'/></FIELD><FIELD name='flag' datatype='bit'/>";
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4", "brotli", "zstd, PARQUET_VERSION v2"})
+    void readsEveryParquetTypeAndCodec(String options) throws SQLException {
+        Path path = writeParquet("""
+                SELECT -1::TINYINT a, 4294967295::UINTEGER b, 18446744073709551615::UBIGINT c, 1.25::DECIMAL(9,2) d,
+                       1.5::REAL "e.f", true g, 'é' h, DATE '1970-01-02' i, TIMESTAMP_MS '1969-12-31 23:59:59' j,
+                       [1, NULL] k, {'x': 2.5::DOUBLE} l
+                UNION ALL SELECT NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL""", "COMPRESSION " + options);
+        TableFiles.Table table = TableFiles.readTable(path, "t", Long.MAX_VALUE);
+        assertThat(String.join(" ", ColumnNames.getNames(table.columns()))).isEqualTo("a b c d e.f g h i j k l.x");
+        assertThat(getRows(table).getFirst())
+                .containsExactly(
+                        -1,
+                        4294967295L,
+                        new BigInteger("18446744073709551615"),
+                        1.25,
+                        1.5f,
+                        true,
+                        "é",
+                        86_400_000_000L,
+                        -1_000_000L,
+                        "[1, null]",
+                        2.5);
+        assertThat(getRows(table).getLast()).containsOnlyNulls();
+    }
+
+    @Test
+    void parquetSplitsHoldEveryRowOnce() throws SQLException {
+        TableFile file = new TableFile(
+                writeParquet(
+                        "SELECT i, hash(i)::DOUBLE x, CASE WHEN i % 7 > 0 THEN i END n FROM range(3000000) t(i)",
+                        "COMPRESSION uncompressed"),
+                "t");
+        FileLayout layout = TableFiles.inspect(file);
+        assertThat(layout.splits()).hasSizeGreaterThan(1);
+        AtomicLong nextRow = new AtomicLong();
+        for (FileSplit split : layout.splits()) {
+            assertThat(split.firstRow()).isEqualTo(nextRow.get());
+            TableFiles.read(file, split, List.of(new ColumnSchema("N", DataType.BIGINT)), batch -> {
+                long firstRow = nextRow.getAndAdd(batch.rowCount());
+                assertThat(IntStream.range(0, batch.rowCount())
+                                .allMatch(row -> Objects.equals(
+                                        batch.getColumn(0).getObject(row),
+                                        (firstRow + row) % 7 > 0 ? (Object) (firstRow + row) : null)))
+                        .isTrue();
+            });
+        }
+        assertThat(nextRow).hasValue(3_000_000);
+        assertThatThrownBy(() -> TableFiles.read(
+                        file, layout.splits().getFirst(), List.of(new ColumnSchema("i", DataType.SMALLINT)), _ -> {}))
+                .hasMessage("t, row 32769, column i: '32768' is not a valid SMALLINT");
+        assertThatThrownBy(() -> TableFiles.readTable(file.path(), "t", 1 << 20))
+                .hasMessageContaining("limit of 1048576 decoded bytes");
+    }
+
+    @Test
+    void readsFits() throws IOException {
+        ColumnInfo id = new ColumnInfo("Id", Long.class, "");
+        id.setNullable(true);
+        RowListStarTable source = new RowListStarTable(
+                new ColumnInfo[] {id, new ColumnInfo("v", float[].class, ""), new ColumnInfo("s", String.class, "")});
+        source.addRow(new Object[] {(1L << 60) + 1, new float[] {1, 2}, "ab"});
+        source.addRow(new Object[] {null, new float[] {3, 4}, ""});
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        new FitsTableWriter().writeStarTable(source, bytes);
+        assertThat(getRows(readTable(bytes.toByteArray())))
+                .containsExactly(List.of((1L << 60) + 1, "[1.0, 2.0]", "ab"), Arrays.asList(null, "[3.0, 4.0]", null));
+        assertThatThrownBy(() -> readTable(Arrays.copyOf(bytes.toByteArray(), 2 * 2880 + 20)))
+                .hasMessageContaining("truncated");
+    }
+
+    @Test
+    void readsEcsvInUtf8AndRejectsMalformedValues() throws IOException {
+        String text = """
+                # %ECSV 1.0
+                # ---
+                # datatype:
+                # - {name: id, datatype: uint64}
+                # - {name: x, unit: deg, datatype: float32}
+                # - {name: s, datatype: string}
+                id x s
+                18446744073709551615 0.1 "a é"
+                "" "" ""
+                """;
+        TableFiles.Table table = readTable(text);
+        assertThat(table.columns().get(1)).isEqualTo(new ColumnSchema("x", DataType.REAL, "deg", "", ""));
+        assertThat(getRows(table))
+                .containsExactly(
+                        List.of(new BigInteger("18446744073709551615"), 0.1f, "a é"), Arrays.asList(null, null, null));
+        assertThatThrownBy(() -> readTable(text.replace("0.1", "0,1")))
+                .hasMessage("t, row 1, column x: '0,1' is not a valid REAL");
+    }
+
+    @Test
+    void readsVoTablesWithAstropysBits() throws IOException {
+        List<List<Object>> expected = List.of(List.of(7, true), Arrays.asList(null, false));
+        TableFiles.Table table = readTable(
+                formatVoTable("<TABLEDATA><TR><TD>7</TD><TD>1</TD></TR><TR><TD>-1</TD><TD>0</TD></TR></TABLEDATA>"));
+        assertThat(table.columns().getFirst()).isEqualTo(new ColumnSchema("id", DataType.SMALLINT, "m", "meta.id", ""));
+        assertThat(getRows(table)).isEqualTo(expected);
+        String stream = Base64.getEncoder().encodeToString(new byte[] {0, 0, 7, 8, (byte) 0x80, 0, 0, 0});
+        assertThat(getRows(readTable(
+                        formatVoTable("<BINARY2><STREAM encoding='base64'>" + stream + "</STREAM></BINARY2>"))))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void rejectsMalformedVoTableCells() {
+        assertThatThrownBy(() -> readTable(formatVoTable("<TABLEDATA><TR><TD>70000</TD><TD>1</TD></TR></TABLEDATA>")))
+                .hasMessage("t, row 1, column id: '70000' is not a valid SMALLINT");
+        assertThatThrownBy(() -> readTable(formatVoTable("<TABLEDATA><TR><TD>7</TD></TR></TABLEDATA>")))
+                .hasMessage("t: row 1 has 1 cells, but the table has 2 fields");
+    }
+
+    @Test
+    void readsNothingOutsideAVoTable() throws IOException {
+        String other =
+                Files.writeString(directory.resolve("other"), "7").toUri().toString();
+        assertThatThrownBy(() -> readTable(formatVoTable("<BINARY><STREAM href='" + other + "'/></BINARY>")))
+                .hasMessageContaining("href is not read");
+        String rows = formatVoTable("<TABLEDATA><TR><TD>&e;</TD><TD>1</TD></TR></TABLEDATA>");
+        assertThatThrownBy(() -> readTable("<!DOCTYPE VOTABLE [<!ENTITY e SYSTEM '" + other + "'>]>" + rows))
+                .hasMessageContaining("external XML entities are not read");
+        assertThat(getRows(readTable("<!DOCTYPE VOTABLE SYSTEM '" + other + "'>" + rows.replace("&e;", "7"))))
+                .containsExactly(List.of(7, true));
+    }
+
+    private static String formatVoTable(String data) {
+        return "<VOTABLE xmlns='http://www.ivoa.net/xml/VOTable/v1.3'><RESOURCE><TABLE>" + FIELDS + "<DATA>" + data
+                + "</DATA></TABLE></RESOURCE></VOTABLE>";
+    }
+
+    private TableFiles.Table readTable(String text) throws IOException {
+        return readTable(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private TableFiles.Table readTable(byte[] bytes) throws IOException {
+        return TableFiles.readTable(Files.write(directory.resolve("t"), bytes), "t", Long.MAX_VALUE);
+    }
+
+    private Path writeParquet(String query, String options) throws SQLException {
+        Path path = directory.resolve("t.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + path + "' (" + options + ")");
+        }
+        return path;
+    }
+}
