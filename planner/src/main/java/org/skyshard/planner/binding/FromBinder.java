@@ -228,9 +228,8 @@ final class FromBinder {
 
     /** A FULL join cannot be lateral, but the LEFT and ANTI joins that it consists of can. */
     private static Relation createFullJoinAsUnion(Relation left, Relation right, Scalar condition, Scope scope) {
-        Map<Column, Scalar> nulls = new LinkedHashMap<>();
-        left.getColumns().forEach(column -> nulls.put(column, Constant.createNull(column.type())));
-        Relation unmatched = Relations.extend(createJoin(JoinType.ANTI, right, left, condition, scope), nulls);
+        Relation unmatched =
+                Relations.extendWithNulls(createJoin(JoinType.ANTI, right, left, condition, scope), left.getColumns());
         return new Relation.Union(
                 List.of(createJoin(JoinType.LEFT, left, right, condition, scope), unmatched),
                 Relations.concatenate(left.getColumns(), right.getColumns()));

@@ -20,6 +20,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.ParsedStatement;
+import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
@@ -27,6 +28,7 @@ public final class QueryBinder {
     private final ParsedStatement statement;
     private final PlanningContext context;
     private final TableResolver tables;
+    private int depth;
 
     public QueryBinder(ParsedStatement statement, PlanningContext context) {
         this.statement = statement;
@@ -65,6 +67,7 @@ public final class QueryBinder {
     private BoundQuery bindQuery(SqlNode node, SelectBinder.Suffix suffix, Scope scope) {
         boolean hasSuffix =
                 !suffix.order().isEmpty() || suffix.limit() != Relation.Sort.NO_LIMIT || suffix.offset() > 0;
+        QueryLimits.PLAN_DEPTH.check(++depth);
         BoundQuery query;
         if (node instanceof SqlWith with) {
             query = bindQuery(with.body, suffix, bindCommonTables(with, scope));
@@ -85,6 +88,7 @@ public final class QueryBinder {
             throw SqlErrors.create(node, "expected a query");
         }
         Relations.checkSize(query.relation());
+        depth--;
         return query;
     }
 

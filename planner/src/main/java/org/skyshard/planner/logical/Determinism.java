@@ -34,7 +34,7 @@ public final class Determinism {
                 : Relations.mapInputs(relation, input -> inline(input, referenceCounts));
     }
 
-    private static boolean isRepeatable(Relation relation) {
+    public static boolean isRepeatable(Relation relation) {
         if (relation instanceof Relation.Shared) {
             return true;
         }

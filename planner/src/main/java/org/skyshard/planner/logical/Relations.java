@@ -48,6 +48,13 @@ public final class Relations {
         return project(input, extended);
     }
 
+    /** Appends the columns, with NULL in every row. */
+    public static Relation extendWithNulls(Relation input, List<Column> columns) {
+        Map<Column, Scalar> nulls = new LinkedHashMap<>();
+        columns.forEach(column -> nulls.put(column, Constant.createNull(column.type())));
+        return extend(input, nulls);
+    }
+
     /** Returns exactly these columns of the input, in order. */
     public static Relation select(Relation input, List<Column> columns) {
         return input.getColumns().equals(columns) ? input : new Relation.Project(input, createIdentity(columns));

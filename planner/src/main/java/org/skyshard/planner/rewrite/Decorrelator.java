@@ -35,14 +35,18 @@ public final class Decorrelator {
             return Relations.join(
                     type, left, pulled.relation(), Scalars.conjoin(Scalars.conjoin(pulled.conjuncts()), condition));
         }
-        addParentIds(left, outerColumns);
-        Relation repeatable = Determinism.makeRepeatable(left);
+        Relation source = findDomainSource(left, outerColumns);
+        addParentIds(source, outerColumns);
+        Relation probe = left;
+        if (!Determinism.isRepeatable(source)) {
+            probe = Determinism.makeRepeatable(left);
+            source = probe;
+        }
         Map<Column, Column> parameters = Relations.createCopies(outerColumns);
-        Relation domain =
-                Relations.rename(Relations.removeDuplicates(repeatable, List.copyOf(outerColumns)), parameters);
+        Relation domain = Relations.rename(Relations.removeDuplicates(source, List.copyOf(outerColumns)), parameters);
         Relation joined = Relations.join(
                 type,
-                repeatable,
+                probe,
                 new DomainPushdown(domain, parameters).push(right),
                 Scalars.conjoin(Relations.matchCopies(parameters), condition));
         Relations.checkSize(joined);
@@ -65,6 +69,15 @@ public final class Decorrelator {
                 Scalars.conjoin(
                         Scalars.createPredicate(Function.GREATER, rowNumber, Constant.of(sort.offset())),
                         Scalars.createPredicate(Function.LESS_OR_EQUAL, rowNumber, Constant.of(sort.getEndRow()))));
+    }
+
+    /** Skips the joins of earlier subqueries, which would otherwise double the plan for each further one. */
+    private static Relation findDomainSource(Relation left, Set<Column> outerColumns) {
+        return left instanceof Relation.Join join
+                        && join.type() == JoinType.LEFT
+                        && join.left().getColumns().containsAll(outerColumns)
+                ? findDomainSource(join.left(), outerColumns)
+                : left;
     }
 
     /** Adds the IDs of the partitioned rows that the columns belong to, which keeps the domain chunk-local. */

@@ -1,16 +1,23 @@
 package org.skyshard.planner.rewrite;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.PlannerOptions;
 import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 
 /**
- * Shrinks the large right input of an outer, semi or anti join before it is shuffled. Such a join cannot broadcast its
- * left input, because every chunk would then report the same unmatched rows.
+ * Avoids shuffling a large table for an outer, semi or anti join that preserves the rows of a small one. The small
+ * input cannot simply be broadcast, because every chunk would report its own unmatched rows.
  */
 final class JoinReduction {
     /** The largest fraction of the rows that a reduction may keep to be worth its cost. */
@@ -27,40 +34,87 @@ final class JoinReduction {
     }
 
     Relation rewrite(Relation.Join join) {
-        if (join.type() == JoinType.INNER || join.type() == JoinType.FULL) {
+        if (join.type() == JoinType.INNER) {
             return join;
         }
         JoinCondition condition = JoinCondition.analyze(join);
-        if (ChunkLocality.isParentKeyJoin(join, condition)
-                || ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)
-                || !ChunkLocality.scansChunks(join.right())) {
+        if (ChunkLocality.isParentKeyJoin(join, condition)) {
             return join;
         }
-        return removeDuplicateKeys(removeUnmatchedRows(join));
-    }
-
-    /** Semi-joins the right input with the small left input, which is broadcast and can prune chunks. */
-    private Relation.Join removeUnmatchedRows(Relation.Join join) {
-        if (estimator.estimateBytes(join.left()) > options.broadcastBytes()
-                || estimator.estimateRows(join.left()) * estimator.estimateSelectivity(join, join.condition())
-                        > MAXIMUM_FRACTION) {
+        if (join.type() == JoinType.FULL) {
+            return rewriteFullJoin(join, condition);
+        }
+        if (!ChunkLocality.scansChunks(join.right()) || ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)) {
             return join;
         }
-        Relation left = new Relation.Shared(join.left(), new Object());
-        Relation matched = new Relation.Join(JoinType.SEMI, join.right(), left, join.condition());
-        return new Relation.Join(join.type(), left, matched, join.condition());
-    }
-
-    /** A semi or anti join needs only the distinct values of the right columns that its condition uses. */
-    private Relation removeDuplicateKeys(Relation.Join join) {
         Relation right = join.right();
-        if (join.type() == JoinType.LEFT
-                || right.getColumns().isEmpty()
-                || estimator.estimateGroups(right, right.getColumns())
-                        > MAXIMUM_FRACTION * estimator.estimateRows(right)) {
+        if (join.type() != JoinType.LEFT
+                && !right.getColumns().isEmpty()
+                && estimator.estimateGroups(right, right.getColumns())
+                        <= MAXIMUM_FRACTION * estimator.estimateRows(right)) {
+            // Only the distinct values of the right columns matter.
+            right = Relations.removeDuplicates(right, right.getColumns());
+        }
+        boolean isSelective =
+                estimator.estimateRows(join.left()) * estimator.estimateSelectivity(join, join.condition())
+                        <= MAXIMUM_FRACTION;
+        if (!isSmall(join.left()) || (isSmall(right) && !isSelective)) {
+            return right == join.right() ? join : new Relation.Join(join.type(), join.left(), right, join.condition());
+        }
+        Relation left = evaluateOnce(join.left());
+        if (join.type() != JoinType.LEFT) {
+            return joinMatchedValues(join.type(), left, right, join.condition());
+        }
+        if (isSelective) {
+            // The broadcast semi join can also prune chunks.
+            Relation matched = new Relation.Join(JoinType.SEMI, right, left, join.condition());
+            return new Relation.Join(JoinType.LEFT, left, matched, join.condition());
+        }
+        return addUnmatchedRows(JoinType.INNER, Determinism.makeRepeatable(right), left, join.condition());
+    }
+
+    /** A FULL join runs in one piece only after a hash exchange or on one node. */
+    private Relation rewriteFullJoin(Relation.Join join, JoinCondition condition) {
+        boolean isLeftSmall = isSmall(join.left());
+        if (condition.distance() == null && isLeftSmall == isSmall(join.right())) {
             return join;
         }
-        return new Relation.Join(
-                join.type(), join.left(), Relations.removeDuplicates(right, right.getColumns()), join.condition());
+        Relation left = Determinism.makeRepeatable(join.left());
+        Relation right = Determinism.makeRepeatable(join.right());
+        return addUnmatchedRows(
+                JoinType.LEFT, isLeftSmall ? right : left, isLeftSmall ? left : right, join.condition());
+    }
+
+    /** Returns the join, plus the right rows that have no match. */
+    private Relation addUnmatchedRows(JoinType type, Relation left, Relation right, Scalar condition) {
+        Relation joined = new Relation.Join(type, left, right, condition);
+        Relation probed = ColumnPruning.prune(left, Scalars.getColumns(condition));
+        Relation unmatched = rewrite(new Relation.Join(JoinType.ANTI, right, probed, condition));
+        return new Relation.Union(
+                List.of(joined, Relations.extendWithNulls(unmatched, left.getColumns())), joined.getColumns());
+    }
+
+    /** Finds, chunk by chunk, the values of the condition's left columns that have a match, and joins with those. */
+    private static Relation joinMatchedValues(JoinType type, Relation left, Relation right, Scalar condition) {
+        List<Column> columns = new ArrayList<>(left.getColumns());
+        columns.retainAll(Scalars.getColumns(condition));
+        if (columns.isEmpty()) {
+            return new Relation.Join(type, left, right, condition);
+        }
+        Relation values = Relations.removeDuplicates(left, columns);
+        Relation matched =
+                Relations.removeDuplicates(new Relation.Join(JoinType.INNER, right, values, condition), columns);
+        Map<Column, Column> copies = Relations.createCopies(columns);
+        return Relations.join(type, left, Relations.rename(matched, copies), Relations.matchCopies(copies));
+    }
+
+    private static Relation evaluateOnce(Relation relation) {
+        return ChunkLocality.scansChunks(relation)
+                ? new Relation.Shared(relation, new Object())
+                : Determinism.makeRepeatable(relation);
+    }
+
+    private boolean isSmall(Relation relation) {
+        return !ChunkLocality.scansChunks(relation) || estimator.estimateBytes(relation) <= options.broadcastBytes();
     }
 }

@@ -68,6 +68,10 @@ final class PredicatePushdown {
         if (type == JoinType.LEFT && Nullability.rejectsNulls(filter, rightColumns)) {
             type = JoinType.INNER;
         }
+        if (type == JoinType.LEFT && conjuncts.stream().anyMatch(conjunct -> selectsUnmatchedRows(join, conjunct))) {
+            Relation unmatched = new Relation.Join(JoinType.ANTI, join.left(), join.right(), join.condition());
+            return push(Relations.extendWithNulls(unmatched, join.right().getColumns()), conjuncts);
+        }
         List<Scalar> above = new ArrayList<>(conjuncts);
         List<Scalar> condition = new ArrayList<>(Scalars.getConjuncts(join.condition()));
         List<Scalar> left = new ArrayList<>();
@@ -88,6 +92,16 @@ final class PredicatePushdown {
         return filter(
                 Relations.join(type, push(join.left(), left), push(join.right(), right), Scalars.conjoin(condition)),
                 above);
+    }
+
+    /** Returns true for {@code c IS NULL}, where c is a right column that is not NULL in any match. */
+    private static boolean selectsUnmatchedRows(Relation.Join join, Scalar conjunct) {
+        Call test = Scalars.matchCall(conjunct, Function.IS_NULL);
+        return test != null
+                && test.getArgument(0) instanceof Column column
+                && join.right().getColumns().contains(column)
+                && (Nullability.isNeverNull(join.right(), column)
+                        || Nullability.rejectsNulls(join.condition(), Set.of(column)));
     }
 
     /** Returns the useful conditions on one input that the join condition implies. */

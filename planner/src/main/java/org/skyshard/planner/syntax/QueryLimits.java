@@ -9,7 +9,7 @@ public enum QueryLimits {
     NESTING("nested parentheses and CASE expressions", 100),
     EXPRESSION_DEPTH("nested operators in one expression", 400),
     EXPRESSION_SIZE("terms in one expression, with aliases expanded", 1_000_000),
-    BINARY_OPERATORS("AND, OR and arithmetic operators", 20_000),
+    OPERATORS("operators", 50_000),
     IN_LIST("values in one IN list", 100_000),
     GROUPING_SETS("grouping sets", 256),
     PLAN_DEPTH("nested relational operators, with WITH queries expanded", 400),

@@ -3,6 +3,7 @@ package org.skyshard.planner.syntax;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ALL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AND;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.BETWEEN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_END;
@@ -11,10 +12,14 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DISTINCT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.END;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EXCEPT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FETCH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GROUPS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ILIKE;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INTERSECT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LIKE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LIMIT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.MINUS;
@@ -28,6 +33,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SELECT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SLASH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.STAR;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 
 import java.util.ArrayDeque;
@@ -60,7 +66,7 @@ final class TokenAdapter {
         while (index < input.size()) {
             index += adaptToken(index);
         }
-        return output;
+        return ConnectiveGrouping.groupOperands(output);
     }
 
     Set<SqlParserPos> getGroupsFrames() {
@@ -82,10 +88,10 @@ final class TokenAdapter {
             case RPAREN -> owners.poll();
             case CASE -> caseDepth++;
             case END -> caseDepth--;
-            case AND, OR, PLUS, MINUS, STAR, SLASH, CONCAT, NOT -> {
+            case AND, OR, PLUS, MINUS, STAR, SLASH, CONCAT, NOT, LIKE, ILIKE, BETWEEN, UNION, INTERSECT, EXCEPT -> {
                 int previous = Keywords.getKind(input, index - 1);
                 boolean isSignInList = previous == COMMA || previous == LPAREN;
-                QueryLimits.BINARY_OPERATORS.check(isSignInList ? operatorCount : ++operatorCount);
+                QueryLimits.OPERATORS.check(isSignInList ? operatorCount : ++operatorCount);
             }
             case DECIMAL_NUMERIC_LITERAL -> {
                 // Calcite does not distinguish "1." from "1".
@@ -137,7 +143,7 @@ final class TokenAdapter {
         return true;
     }
 
-    private static Token copyToken(Token source, int kind) {
+    static Token copyToken(Token source, int kind) {
         Token token = new Token();
         token.kind = kind;
         token.image = source.image;

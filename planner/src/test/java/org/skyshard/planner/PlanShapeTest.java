@@ -1,0 +1,170 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.QueryPlan;
+
+/** Checks the distribution of typical queries on a catalog of production size, which has no rows here. */
+class PlanShapeTest implements PlanningContext {
+    private static final long OBJECT_COUNT = 40_000_000_000L;
+    private static final ReleaseSchema RELEASE = new ReleaseSchema(
+            "dr1",
+            "",
+            60.0 / 3600,
+            200_000,
+            List.of(
+                    scaleTable("object", OBJECT_COUNT),
+                    scaleTable("detection", 50 * OBJECT_COUNT),
+                    scaleTable("visit", 2_000_000)));
+
+    /** Keeps the test catalog's small domains, and makes the other columns as varied as the table is large. */
+    private static TableSchema scaleTable(String name, long rowCount) {
+        TableSchema table = TestCatalog.WITHOUT_ORPHANS.getSchema().getTable(name);
+        List<ColumnStatistics> statistics = new ArrayList<>();
+        for (int index = 0; index < table.columns().size(); index++) {
+            ColumnStatistics small = table.statistics().get(index);
+            long distinctCount = switch (table.columns().get(index).name()) {
+                case "object_id" -> OBJECT_COUNT;
+                case "visit_id" -> 2_000_000;
+                default -> small.distinctCount() < 20 ? small.distinctCount() : rowCount;
+            };
+            double maximum =
+                    table.columns().get(index).name().endsWith("_id") ? Double.POSITIVE_INFINITY : small.maximum();
+            statistics.add(new ColumnStatistics(small.nullCount(), small.minimum(), maximum, distinctCount, rowCount));
+        }
+        return new TableSchema(
+                name,
+                table.kind(),
+                "",
+                table.columns(),
+                table.idColumn(),
+                table.raColumn(),
+                table.decColumn(),
+                table.parent(),
+                rowCount,
+                statistics);
+    }
+
+    /** Each stage is its kind's initial (CHUNKS, PARTITIONS, SINGLE), followed by h or r for HASH or RANGE output. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            C | Prune object by 1 ID(s) | SELECT * FROM object WHERE object_id = 5
+            C S | Prune detection by 2 ID(s) | SELECT mjd FROM detection WHERE object_id IN (5, 6) ORDER BY mjd
+            C | cone(1.0, 2.0, 0.1) or cone(3.0, 4.0, 0.2) | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 0.1)) = 1 OR DISTANCE(3, 4, ra, dec) < 0.2
+            C | polygon of 4 vertices | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), BOX(1, 2, 3, 4)) = 1
+            C | ra in [1.0, 2.0], dec in [-90.0, 0.0] | SELECT ra FROM object WHERE ra BETWEEN 1 AND 2 AND dec < 0
+            C | PartialLimit 10 | SELECT TOP 10 ra FROM object WHERE flux > 1
+            S | Values | SELECT COUNT(*) FROM detection
+            S | Scan visit | SELECT band, COUNT(*) FROM visit GROUP BY band ORDER BY 2
+            C S | PartialSort | SELECT TOP 10 ra FROM object ORDER BY flux
+            C S | Aggregate PARTIAL | SELECT FLOOR(LOG10(flux)), COUNT(DISTINCT flags) FROM object GROUP BY 1
+            C | (streaming) | SELECT object_id, MEDIAN(flux), COUNT(DISTINCT band) FROM detection GROUP BY object_id
+            C | (streaming) | SELECT flux - LAG(flux) OVER (PARTITION BY object_id ORDER BY mjd) FROM detection
+            C | ParentKeyJoin | SELECT o.object_id, AVG(v.airmass) FROM visit v, object o, detection d WHERE d.object_id = o.object_id AND v.visit_id = d.visit_id GROUP BY 1
+            C | ParentKeyJoin ANTI | SELECT o.ra FROM object o LEFT JOIN detection d USING (object_id) WHERE d.object_id IS NULL
+            C | ParentKeyJoin LEFT | SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) FROM object o
+            C | with overlap | SELECT b.object_id, COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 10 GROUP BY 1
+            C | with overlap | SELECT (SELECT COUNT(*) FROM object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.001) FROM object a
+            C | with overlap | SELECT a.ra, b.ra FROM object a, object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < a.radius / 10 QUALIFY ROW_NUMBER() OVER (PARTITION BY a.object_id ORDER BY b.flux) = 1
+            Ch Ch P | CellExpand | SELECT a.ra FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1
+            Ch P | Aggregate FINAL | SELECT detection_id, COUNT(*) FROM detection GROUP BY 1
+            C S Cr P | sampled by stage 1 | SELECT ra FROM object ORDER BY flux
+            C S C S C S | PERCENTILE_LOWER_BOUND | SELECT band, MEDIAN(flux) FROM detection GROUP BY band
+            C S | (streaming) | SELECT COUNT(DISTINCT object_id) FROM detection
+            S C | Prune detection by 10 ID(s) | SELECT mjd FROM detection JOIN TAP_UPLOAD.targets USING (object_id)
+            S C S | Prune object by cone | SELECT t.name, o.flux FROM TAP_UPLOAD.targets t LEFT JOIN object o ON DISTANCE(t.ra, t.dec, o.ra, o.dec) < 0.001
+            Ch P S C S | HashJoin ANTI | SELECT v.band, COUNT(d.flux) FROM visit v LEFT JOIN detection d USING (visit_id) GROUP BY 1
+            """)
+    void distributesTheWork(String expectedStages, String expectedText, String sql) {
+        QueryPlan plan = new Planner().plan(sql, this).plan();
+        String text = IntStream.range(0, plan.getStagesCount())
+                .mapToObj(stage -> PlanFormatter.describeStage(
+                        plan,
+                        stage,
+                        name -> TestCatalog.WITHOUT_ORPHANS.getTable(name).schema()))
+                .flatMap(List::stream)
+                .collect(Collectors.joining("\n"));
+        String stages = plan.getStagesList().stream()
+                .map(stage -> stage.getKind().name().charAt(0)
+                        + List.of("", "h", "r").get(stage.getOutput().getKindValue()))
+                .collect(Collectors.joining(" "));
+        assertThat(stages).as(text).isEqualTo(expectedStages);
+        assertThat(text).contains(expectedText);
+    }
+
+    @Test
+    void writesEqualConditionsAsEqualMessages() {
+        assertThat(new Planner()
+                        .plan("SELECT ra FROM object WHERE NOT (20 >= 2.5 * LOG10(flux))", this)
+                        .plan())
+                .isEqualTo(new Planner()
+                        .plan("SELECT ra FROM object WHERE LOG10(flux) * (5 / 2.) > 4 * 5", this)
+                        .plan());
+    }
+
+    @Test
+    void givesResultColumnsUniqueNamesAndTheirSourcesAnnotations() {
+        PlannedQuery query = new Planner()
+                .plan(
+                        "EXPLAIN ANALYZE SELECT RA, ra AS x, -ra, ra, 1 AS ra_2, MAX(ra) OVER (), NULL FROM object",
+                        this);
+        assertThat(query.mode()).isEqualTo(PlannedQuery.Mode.EXPLAIN_ANALYZE);
+        assertThat(query.columns())
+                .extracting(ColumnSchema::name)
+                .containsExactly("ra", "x", "expression", "ra_3", "ra_2", "max_value", "expression_2");
+        assertThat(query.columns()).extracting(ColumnSchema::unit).containsExactly("deg", "deg", "", "deg", "", "", "");
+    }
+
+    @Test
+    void derivesTheDocumentedTypes() {
+        String sql =
+                "SELECT SUM(object_id), SUM(tract), SUM(flux), AVG(flags), MIN(flux), MAX(tract + flags), MEDIAN(flags), 1, 1.0 FROM object";
+        assertThat(new Planner().plan(sql, this).columns())
+                .extracting(column -> column.type().name())
+                .containsExactly(
+                        "DECIMAL", "BIGINT", "DOUBLE", "DOUBLE", "REAL", "BIGINT", "DOUBLE", "INTEGER", "DOUBLE");
+    }
+
+    @Test
+    void reservesOnlyTheWordsThatTheGrammarNeeds() {
+        assertThat(List.of("ORDER", "END", "LIMIT")).allMatch(Planner::isReservedWord);
+        assertThat(List.of("DEC", "VALUE", "FIRST", "SIZE")).noneMatch(Planner::isReservedWord);
+    }
+
+    @Override
+    public List<String> getReleaseNames() {
+        return List.of(RELEASE.name());
+    }
+
+    @Override
+    public ReleaseSchema pinRelease(String name) {
+        return RELEASE;
+    }
+
+    @Override
+    public List<AttachedTable> getAttachedTables(String schemaName) {
+        return TestCatalog.WITHOUT_ORPHANS.createPlanningContext(1).getAttachedTables(schemaName);
+    }
+
+    @Override
+    public int getWorkerCount() {
+        return 12;
+    }
+
+    @Override
+    public long getRandomSeed() {
+        return 0;
+    }
+}

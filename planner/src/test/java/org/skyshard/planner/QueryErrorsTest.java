@@ -1,0 +1,181 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+class QueryErrorsTest {
+    private static PlannedQuery plan(String sql) {
+        return new Planner().plan(sql, TestCatalog.WITH_ORPHANS.createPlanningContext(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            `` | line 1, column 1: the query is empty
+            DROP TABLE object | line 1, column 1: syntax error: a query starts with SELECT
+            SELECT FROM object | line 1, column 8: syntax error: unexpected "FROM"
+            SELECT ra, FROM object | line 1, column 12: syntax error: unexpected "FROM"
+            SELECT ra FROM object WHERE | syntax error: unexpected end of the query
+            SELECT ra FROM object WHERE ra > > 1 | line 1, column 34: syntax error: unexpected ">"
+            SELECT ra FROM object WHERE ra BETWEEN 1 | syntax error
+            SELECT (ra FROM object | line 1, column 12: syntax error: unexpected "FROM"
+            SELECT 'abc FROM object | line 1, column 8: syntax error: unterminated string
+            SELECT ra FROM object; SELECT 1 | line 1, column 22: syntax error: unexpected ";"
+            SELECT ra @ 1 FROM object | line 1, column 11: syntax error
+            SELECT 1 /* unterminated | syntax error
+            SELECT TOP 5 magnitude FROM object | line 1, column 14: unknown column magnitude
+            SELECT x.ra FROM object | line 1, column 8: unknown column x.ra: no table is named x
+            SELECT ra FROM object, detection | line 1, column 8: column ra is ambiguous
+            SELECT 1 FROM objects | line 1, column 15: unknown table objects; available: object, detection
+            SELECT 1 FROM dr9.object | unknown release dr9
+            SELECT 1 FROM TAP_UPLOAD.x | unknown table TAP_UPLOAD.x; available: TAP_UPLOAD.targets
+            SELECT 1 FROM previous.object, visit | cannot mix releases dr1 and previous
+            SELECT 1 FROM previous.object, dr1.visit | cannot mix releases previous and dr1
+            SELECT 1 FROM object, object | the table name object is used twice
+            SELECT 1 FROM object JOIN visit | a join needs ON or USING
+            SELECT 1 FROM object JOIN visit USING (flux) | line 1, column 40: USING column flux is not in the right table
+            SELECT magic(ra) FROM object | line 1, column 8: unknown function MAGIC
+            SELECT SQRT(ra, dec) FROM object | SQRT takes 1 argument(s), not 2
+            SELECT class + 1 FROM object | line 1, column 8: operator + needs a number, not VARCHAR
+            SELECT 1 FROM object WHERE class = 1 | line 1, column 28: a comparison cannot combine VARCHAR and INTEGER
+            SELECT 1 FROM object WHERE ra = 'north' | 'north' is not a valid DOUBLE
+            SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
+            SELECT 1e999 | outside the range of DOUBLE
+            SELECT CAST(1 AS STRING) | unknown type STRING
+            SELECT 2 ^ 3 | use POWER or BIT_XOR
+            SELECT 1 FROM object LIMIT 1.5 | a row count must be a non-negative integer
+            SELECT 1 FROM object WHERE ra = ? | a list or parameter is not valid here
+            SELECT class, ra FROM object GROUP BY class | line 1, column 15: column ra must appear in GROUP BY
+            SELECT *, COUNT(*) FROM visit | column visit_id must appear in GROUP BY
+            SELECT (SELECT MAX(ra) FROM visit WHERE visit_id = tract) FROM object GROUP BY class | column tract must appear in GROUP BY
+            SELECT 1 FROM object WHERE COUNT(*) > 1 | an aggregate function is not allowed in WHERE
+            SELECT SUM(COUNT(*)) FROM object | not allowed in an argument of an aggregate function
+            SELECT COUNT(*) FROM object GROUP BY 1 | an aggregate function is not allowed in GROUP BY
+            SELECT ra FROM object ORDER BY 2 | position 2 is not in the select list
+            SELECT DISTINCT class FROM object ORDER BY ra | ORDER BY can use only the select list
+            SELECT PERCENTILE_CONT(2) WITHIN GROUP (ORDER BY ra) FROM object | must be a constant in [0, 1]
+            SELECT RANK() FROM object | RANK needs an OVER clause
+            SELECT 1 FROM object WHERE RANK() OVER () = 1 | a window function is not allowed in WHERE
+            SELECT COUNT(*) OVER (ROWS BETWEEN 1 FOLLOWING AND 1 PRECEDING) FROM object | the window frame starts after its end
+            SELECT ra FROM object UNION SELECT ra, dec FROM visit | have 1 and 2 columns
+            SELECT ra FROM object UNION SELECT band FROM visit | cannot combine DOUBLE and VARCHAR in column 1
+            SELECT (SELECT ra, dec FROM visit) | the subquery has 2 column(s), expected 1
+            WITH RECURSIVE t AS (SELECT 1) SELECT * FROM t | WITH RECURSIVE is not supported
+            SELECT CONTAINS(ra, CIRCLE(1, 2, 3)) FROM object | line 1, column 17: CONTAINS needs a POINT, CIRCLE, BOX or POLYGON
+            SELECT CONTAINS(POINT(ra, dec), CIRCLE(20, 120, 3)) FROM object | line 1, column 33: CIRCLE has declination 120.0
+            SELECT POLYGON(1, 2, 3, 4) | POLYGON takes three or more vertices
+            SELECT DISTANCE(POINT('ICRS', 1, 2), POINT('GALACTIC', 1, 2)) | does not convert between the coordinate systems
+            """)
+    void namesTheCauseAndPosition(String sql, String expectedMessage) {
+        assertThatThrownBy(() -> plan(sql))
+                .hasMessageStartingWith("line ")
+                .hasMessageContaining(expectedMessage)
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_QUERY));
+    }
+
+    @Test
+    void countsLinesAndColumnsInTheOriginalText() {
+        assertThatThrownBy(() -> plan("EXPLAIN SELECT DISTINCT TOP 5 ra -- comment\r\nFROM object\n  WHERE nope = 1"))
+                .hasMessage("line 3, column 9: unknown column nope");
+    }
+
+    @Test
+    void failsAScalarSubqueryWithSeveralRows() {
+        assertThatThrownBy(() -> PlanRunner.execute(
+                        TestCatalog.WITH_ORPHANS,
+                        PlannerOptions.DEFAULT,
+                        "SELECT (SELECT mjd FROM detection d WHERE d.object_id = o.object_id) FROM object o",
+                        1))
+                .hasMessageContaining("more than one row");
+    }
+
+    static List<List<String>> createOversizedQueries() {
+        String doubling = IntStream.range(1, 40)
+                .mapToObj(index ->
+                        ", t%d AS (SELECT * FROM t%d UNION ALL SELECT * FROM t%2$d)".formatted(index, index - 1))
+                .collect(Collectors.joining());
+        String aliases = IntStream.range(1, 40)
+                .mapToObj(index -> ", a%d + a%1$d AS a%d".formatted(index - 1, index))
+                .collect(Collectors.joining());
+        return List.of(
+                List.of("characters", "SELECT 1" + " ".repeat(4_000_000)),
+                List.of("nested parentheses", "SELECT " + "(".repeat(101) + "1" + ")".repeat(101)),
+                List.of("nested operators", "SELECT ra" + " + 1".repeat(500) + " FROM object"),
+                List.of("50000 operators", "SELECT 1 FROM object WHERE ra = 0" + " OR ra = 1".repeat(50_001)),
+                List.of("IN list", "SELECT 1 FROM object WHERE ra IN (0" + ", 1".repeat(100_000) + ")"),
+                List.of("grouping sets", "SELECT 1 FROM object GROUP BY CUBE (ra" + ", ra".repeat(30) + ")"),
+                List.of("relational operators", "WITH t0 AS (SELECT 1)" + doubling + " SELECT * FROM t39"),
+                List.of("relational operators", "SELECT 1" + " EXCEPT SELECT 1".repeat(1_000)),
+                List.of("terms in one expression", "SELECT ra AS a0" + aliases + " FROM object"));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("createOversizedQueries")
+    void namesTheExceededLimit(List<String> limitAndSql) {
+        assertThatThrownBy(() -> plan(limitAndSql.get(1)))
+                .hasMessageContaining(limitAndSql.get(0))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+    }
+
+    static List<String> createLargeQueries() {
+        return List.of(
+                "SELECT " + "ABS(".repeat(99) + "ra" + ")".repeat(99) + " FROM object",
+                "SELECT * FROM (".repeat(99) + "SELECT * FROM object" + ") AS s WHERE ra > 0".repeat(99),
+                "SELECT ra" + " + 1".repeat(390) + " FROM object",
+                repeat(20_000, "object_id = %d", " OR ", "SELECT 1 FROM object WHERE ", ""),
+                repeat(5_000, "DISTANCE(ra, dec, 0.%d, 0) < 0.001", " OR ", "SELECT 1 FROM object WHERE ", ""),
+                repeat(
+                        3_000,
+                        "ra BETWEEN %d AND 360 AND dec BETWEEN 1 AND 2",
+                        " OR ",
+                        "SELECT 1 FROM object WHERE ",
+                        ""),
+                repeat(3_000, "class LIKE 'a%d'", " OR ", "SELECT 1 FROM object WHERE ", ""),
+                repeat(100_000, "%d", ", ", "SELECT 1 FROM object WHERE object_id IN (", ")"),
+                repeat(
+                        20_000,
+                        "(%d, -1.5)",
+                        ", ",
+                        "SELECT 1 FROM object JOIN (VALUES ",
+                        ") AS t (id, x) ON id = object_id"),
+                repeat(1_000, "SELECT %d FROM object WHERE flags = %1$d", " UNION ALL ", "", ""),
+                repeat(
+                        50,
+                        "(SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id AND visit_id = %d)",
+                        ", ",
+                        "SELECT ",
+                        " FROM object o"),
+                repeat(
+                        15,
+                        "(SELECT COUNT(*) FROM visit WHERE airmass + %d < o.flux)",
+                        ", ",
+                        "SELECT ",
+                        " FROM object o"),
+                repeat(40, "JOIN visit v%d ON v%1$d.visit_id = d.visit_id", " ", "SELECT 1 FROM detection d ", ""));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("createLargeQueries")
+    void plansQueriesWithinTheLimits(String sql) {
+        assertThat(plan(sql).plan().getStagesCount()).isPositive();
+    }
+
+    private static String repeat(int count, String format, String separator, String prefix, String suffix) {
+        return IntStream.range(0, count)
+                .mapToObj(format::formatted)
+                .collect(Collectors.joining(separator, prefix, suffix));
+    }
+}
