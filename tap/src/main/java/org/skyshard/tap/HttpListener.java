@@ -3,7 +3,6 @@ package org.skyshard.tap;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.Handler;
@@ -19,9 +18,6 @@ import org.skyshard.common.SkyshardException;
 
 /** The Jetty server: platform threads select, and each request runs on a virtual thread. */
 final class HttpListener implements AutoCloseable {
-    /** Applies to an unused connection and to a blocked read or write, not to a request that waits for its query. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-
     private static final int MAX_REQUEST_HEADER_BYTES = 256 << 10;
 
     private final Server server;
@@ -48,7 +44,7 @@ final class HttpListener implements AutoCloseable {
         connector.setHost(options.host());
         connector.setPort(options.port());
         connector.setAcceptQueueSize(4096);
-        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setIdleTimeout(configuration.getIdleTimeout().toMillis());
         server.addConnector(connector);
         server.setHandler(handler);
         try {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,10 +38,11 @@ public record TapConfiguration(
         boolean allowAnonymous,
         @Nullable Long maxUploadBytes,
         @Nullable Long maxUploadRows,
+        @Nullable Integer idleTimeoutSeconds,
         @Nullable Quota quota,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas) {
     public static final TapConfiguration DEFAULT =
-            new TapConfiguration(null, null, List.of(), null, false, null, null, null, Map.of());
+            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, Map.of());
 
     public static TapConfiguration readFile(Path file) {
         try {
@@ -72,6 +74,11 @@ public record TapConfiguration(
 
     public long getUploadRowLimit() {
         return Objects.requireNonNullElse(maxUploadRows, 5_000_000L);
+    }
+
+    /** Applies to an unused connection and to a blocked read or write, not to a request that waits for its query. */
+    public Duration getIdleTimeout() {
+        return Duration.ofSeconds(Objects.requireNonNullElse(idleTimeoutSeconds, 600));
     }
 
     public Quota getQuota(String userName) {

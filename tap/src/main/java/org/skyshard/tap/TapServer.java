@@ -89,7 +89,8 @@ public final class TapServer implements AutoCloseable {
         new JvmThreadMetrics().bindTo(registry);
         long maxUploadBytes = configuration.getUploadByteLimit();
         ProtocolContext context = new ProtocolContext(
-                addResource(new UploadReader(uploadDirectory, maxUploadBytes, configuration.getUploadRowLimit())),
+                addResource(new UploadReader(
+                        backend.getJobService(), uploadDirectory, maxUploadBytes, configuration.getUploadRowLimit())),
                 new ResultSender(addResource(
                         new ResultStreamer(Math.max(2, Runtime.getRuntime().availableProcessors() / 2)))),
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),

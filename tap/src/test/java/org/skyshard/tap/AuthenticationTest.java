@@ -77,6 +77,8 @@ class AuthenticationTest extends ServerFixture {
         startServer(USERS);
         TapClient owner = signIn("first");
         String jobId = owner.submitJob(new TapQuery("one", "csv"));
+        TapQuery chained = new TapQuery("upload", "csv")
+                .withParameter("UPLOAD", "t," + server.getUrl() + "/tap/async/" + jobId + "/results/result");
         for (TapClient other : List.of(signIn("second"), signIn("admin"))) {
             assertThat(other.listJobs(10)).isEmpty();
             assertThat(other.getText("/api/jobs")).isEqualTo("[]");
@@ -100,9 +102,11 @@ class AuthenticationTest extends ServerFixture {
             }
             assertFailure(ErrorCode.FORBIDDEN, () -> other.getText("/api/jobs/" + jobId));
             assertFailure(ErrorCode.FORBIDDEN, () -> other.abortJob(jobId));
+            assertFailure(ErrorCode.FORBIDDEN, () -> other.executeQuery(chained));
             assertFailure(ErrorCode.FORBIDDEN, () -> other.deleteJob(jobId));
         }
         assertThat(owner.openResult(jobId).readCsvRows()).hasSize(1);
+        assertThat(owner.executeQuery(chained).readCsvRows()).containsExactly(List.of("9007199254740993"));
     }
 
     @Test

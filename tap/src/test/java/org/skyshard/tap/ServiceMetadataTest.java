@@ -41,7 +41,7 @@ class ServiceMetadataTest extends ServerFixture {
         assertThat(sendGet("/tap/tables?detail=min").body())
                 .contains("dr1.star")
                 .doesNotContain("<column");
-        assertThat(sendGet("/tap/tables/star").body()).contains("pos.eq.ra;meta.main");
+        assertThat(sendGet("/tap/tables/star").body()).contains("phot.color");
         assertThat(sendGet("/tap/tables/dr2.star").statusCode()).isEqualTo(404);
     }
 

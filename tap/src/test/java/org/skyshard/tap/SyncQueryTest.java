@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,21 @@ class SyncQueryTest extends ServerFixture {
             await().until(() -> backend.blockedCount.get() == 1);
         }
         await().until(() -> backend.blockedCount.get() == 0);
+    }
+
+    @Test
+    void answersAQueryThatOutlastsTheIdleTimeout() throws Exception {
+        server.close();
+        startServer("idle_timeout_seconds: 1");
+        CompletableFuture<List<List<String>>> rows = CompletableFuture.supplyAsync(() -> client.fetchRows("block"));
+        await().until(() -> backend.blockedCount.get() == 1);
+        for (int round = 0; round < 2; round++) {
+            try (Socket idle = openSocket("")) {
+                assertThat(idle.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        backend.unblockLatch.countDown();
+        assertThat(rows.get()).hasSize(1);
     }
 
     @Test

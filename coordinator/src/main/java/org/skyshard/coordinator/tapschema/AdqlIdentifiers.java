@@ -3,6 +3,7 @@ package org.skyshard.coordinator.tapschema;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
 import org.skyshard.planner.Planner;
 
 /** Writes names as a client must type them in ADQL. */
@@ -19,13 +20,15 @@ public final class AdqlIdentifiers {
     public static String formatIdentifier(String name) {
         String word = name.toUpperCase(Locale.ROOT);
         // SQL reserves DEC; ADQL does not.
-        boolean reserved = !word.equals("DEC") && (ADQL_WORDS.contains(word) || Planner.isReservedWord(word));
+        boolean reserved = !word.equals("DEC")
+                && (ADQL_WORDS.contains(word)
+                        || SqlAbstractParserImpl.getSql92ReservedWords().contains(word)
+                        || Planner.isReservedWord(word));
         return reserved || !REGULAR_IDENTIFIER.matcher(name).matches() ? quoteIdentifier(name) : name;
     }
 
-    /** Returns {@code schema.table}. After a qualifier, only ADQL's own reserved words need delimiters. */
     public static String formatTableName(String schema, String table) {
-        return formatIdentifier(schema) + "." + (table.equalsIgnoreCase("object") ? table : formatIdentifier(table));
+        return formatIdentifier(schema) + "." + formatIdentifier(table);
     }
 
     static String quoteIdentifier(String name) {

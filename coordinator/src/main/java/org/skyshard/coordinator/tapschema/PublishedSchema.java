@@ -19,7 +19,7 @@ public record PublishedSchema(String name, String description, List<Table> table
             String name, String description, @Nullable Long rowCount, List<Column> columns, List<ForeignKey> keys) {}
 
     /** {@code indexed} columns are those by which a query avoids a full scan. */
-    public record Column(String name, ColumnSchema source, String ucd, boolean indexed, boolean standard) {}
+    public record Column(String name, ColumnSchema source, boolean indexed, boolean standard) {}
 
     public record ForeignKey(String fromColumn, String targetTable, String targetColumn) {}
 
@@ -46,13 +46,9 @@ public record PublishedSchema(String name, String description, List<Table> table
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             ColumnSchema column = table.columns().get(index);
-            String roleUcd = getRoleUcd(table, index);
+            boolean hasRole = index == table.idColumn() || index == table.raColumn() || index == table.decColumn();
             columns.add(new Column(
-                    formatColumnName(table, index),
-                    column,
-                    column.ucd().isEmpty() ? roleUcd : column.ucd(),
-                    !roleUcd.isEmpty() && table.kind() != TableKind.REPLICATED,
-                    false));
+                    formatColumnName(table, index), column, hasRole && table.kind() != TableKind.REPLICATED, false));
         }
         List<ForeignKey> keys = new ArrayList<>();
         if (table.kind() == TableKind.CHILD) {
@@ -73,14 +69,5 @@ public record PublishedSchema(String name, String description, List<Table> table
                 .anyMatch(other ->
                         other.name().equalsIgnoreCase(name) && !other.name().equals(name));
         return ambiguous ? AdqlIdentifiers.quoteIdentifier(name) : formatIdentifier(name);
-    }
-
-    private static String getRoleUcd(TableSchema table, int index) {
-        if (index == table.idColumn()) {
-            return table.kind() == TableKind.CHILD ? "meta.id.parent" : "meta.id;meta.main";
-        }
-        return index == table.raColumn()
-                ? "pos.eq.ra;meta.main"
-                : index == table.decColumn() ? "pos.eq.dec;meta.main" : "";
     }
 }

@@ -87,7 +87,6 @@ final class TapSchemaDefinition {
         return new Column(
                 AdqlIdentifiers.formatIdentifier(name),
                 new ColumnSchema(name, type, "", "", description),
-                "",
                 false,
                 standard);
     }

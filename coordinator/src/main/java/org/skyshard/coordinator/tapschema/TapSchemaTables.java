@@ -68,7 +68,7 @@ public final class TapSchemaTables {
                 emptyToNull(column.source().description()),
                 null,
                 emptyToNull(column.source().unit()),
-                emptyToNull(column.ucd()),
+                emptyToNull(column.source().ucd()),
                 column.indexed() ? 1 : 0,
                 1,
                 column.standard() ? 1 : 0,

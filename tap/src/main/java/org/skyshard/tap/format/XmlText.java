@@ -11,9 +11,9 @@ public final class XmlText {
         text.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     }
 
-    /** Escapes text for element content and attribute values alike. */
-    public static String escapeText(String value) {
-        return XmlEscapers.xmlAttributeEscaper().escape(value);
+    /** Escapes element content. A parser would turn a literal carriage return into a line feed. */
+    static String escapeText(String value) {
+        return XmlEscapers.xmlContentEscaper().escape(value).replace("\r", "&#xD;");
     }
 
     /** Appends a start tag. Attributes alternate names and values; one with an empty value is omitted. */
@@ -45,7 +45,8 @@ public final class XmlText {
         for (int index = 0; index < attributes.length; index += 2) {
             if (!attributes[index + 1].isEmpty()) {
                 text.append(' ').append(attributes[index]).append("=\"");
-                text.append(escapeText(attributes[index + 1])).append('"');
+                text.append(XmlEscapers.xmlAttributeEscaper().escape(attributes[index + 1]))
+                        .append('"');
             }
         }
     }

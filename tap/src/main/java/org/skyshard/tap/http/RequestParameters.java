@@ -91,7 +91,9 @@ public final class RequestParameters {
                 .maxMemoryPartSize(256 << 10)
                 .useFilesForPartsWithoutFileName(true)
                 .build();
-        parts = MultiPartFormData.getParts(request, request, contentType, config);
+        // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
+        String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
+        parts = MultiPartFormData.getParts(request, request, quotedType, config);
         for (MultiPart.Part part : parts) {
             if (part.getName() != null && part.getFileName() == null && part.getLength() <= MAX_TEXT_BYTES) {
                 addValue(part.getName(), part.getContentAsString(UTF_8));

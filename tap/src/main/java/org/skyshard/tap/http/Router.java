@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.PreEncodedHttpField;
@@ -28,7 +28,9 @@ import org.slf4j.LoggerFactory;
 /** Dispatches each request to the first matching route, after checking its access. Add all routes before the start. */
 public final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
-    private static final HttpField NO_SNIFFING = new PreEncodedHttpField("X-Content-Type-Options", "nosniff");
+    private static final HttpFields COMMON_HEADERS = HttpFields.from(
+            new PreEncodedHttpField(HttpHeader.SERVER, "Skyshard"),
+            new PreEncodedHttpField("X-Content-Type-Options", "nosniff"));
 
     private record Route(String method, String[] segments, Access access, RouteHandler handler) {}
 
@@ -57,7 +59,7 @@ public final class Router extends Handler.Abstract {
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         HttpCall call = new HttpCall(request, response, settings);
-        response.getHeaders().add(NO_SNIFFING);
+        response.getHeaders().add(COMMON_HEADERS);
         Throwable abortCause = null;
         try {
             dispatchCall(call, request, response);
@@ -141,7 +143,7 @@ public final class Router extends Handler.Abstract {
         }
         try {
             response.reset();
-            response.getHeaders().put(NO_SNIFFING);
+            COMMON_HEADERS.forEach(response.getHeaders()::put);
             call.setStatus(getStatus(error.getCode()));
             call.setHeader(TapHeaders.ERROR_CODE, error.getCode().name());
             // A challenge would make a browser open its own password dialog over the console's.

@@ -53,6 +53,7 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
             xml.closeElement("outputFormat");
         }
         xml.addElement("uploadMethod", "", "ivo-id", TAP_EXTENSION + "upload-inline")
+                .addElement("uploadMethod", "", "ivo-id", TAP_EXTENSION + "upload-http")
                 .openElement("uploadLimit")
                 .addElement("hard", maxUploadBytes, "unit", "byte")
                 .closeElement("uploadLimit")
@@ -65,7 +66,8 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
                 .addElement("version", "2.0", "ivo-id", "ivo://ivoa.net/std/ADQL#v2.0")
                 .addElement("version", "2.1", "ivo-id", "ivo://ivoa.net/std/ADQL#v2.1")
                 .addElement(
-                        "description", "ADQL 2.1 with ordinary SQL: CASE, LIMIT, window functions and grouping sets");
+                        "description",
+                        "ADQL 2.1 with ordinary SQL: CASE, COALESCE, LIMIT, window functions and grouping sets");
         addFeatures(
                 xml,
                 "adqlgeo",
@@ -85,7 +87,6 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
         addFeatures(xml, "adql-sets", List.of("UNION", "EXCEPT", "INTERSECT"));
         addFeatures(xml, "adql-common-table", List.of("WITH"));
         addFeatures(xml, "adql-type", List.of("CAST"));
-        addFeatures(xml, "adql-conditional", List.of("COALESCE"));
         addFeatures(xml, "adql-offset", List.of("OFFSET"));
         xml.closeElement("language");
     }

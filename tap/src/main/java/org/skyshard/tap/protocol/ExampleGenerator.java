@@ -89,7 +89,7 @@ public final class ExampleGenerator {
         }
         addExample("neighbors", "Pairs closer than 3 arcseconds", """
                 SELECT TOP 1000 a.%2$s AS first_id, b.%2$s AS second_id,
-                       3600 * DISTANCE(a.%3$s, a.%4$s, b.%3$s, b.%4$s) AS separation_arcsec
+                       3600 * DISTANCE(POINT('ICRS', a.%3$s, a.%4$s), POINT('ICRS', b.%3$s, b.%4$s)) AS arcsec
                 FROM %1$s AS a
                 JOIN %1$s AS b
                   ON 1 = CONTAINS(POINT('ICRS', b.%3$s, b.%4$s), CIRCLE('ICRS', a.%3$s, a.%4$s, 3.0 / 3600))
@@ -124,7 +124,7 @@ public final class ExampleGenerator {
         double radius = Math.clamp(Math.sqrt(expectedRowCount / getDensity(densestChunk) / Math.PI), 0.001, 30);
         return String.format(
                 Locale.ROOT,
-                "1 = CONTAINS(POINT('ICRS', %1$s.%2$s, %1$s.%3$s), CIRCLE('ICRS', %4$.3f, %5$.3f, %6$.3f))",
+                "1 = CONTAINS(POINT('ICRS', %1$s.%2$s, %1$s.%3$s),\n                   CIRCLE('ICRS', %4$.3f, %5$.3f, %6$.3f))",
                 alias,
                 ra,
                 dec,

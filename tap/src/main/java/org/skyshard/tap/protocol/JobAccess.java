@@ -14,7 +14,11 @@ import org.skyshard.tap.http.HttpCall;
 public record JobAccess(JobService jobService) {
     /** Returns the job named by the path parameter {@code id}. */
     public JobStatus getOwnJob(HttpCall call) {
-        JobStatus job = jobService.getJob(call.getPathParameter("id"));
+        return getOwnJob(call, call.getPathParameter("id"));
+    }
+
+    JobStatus getOwnJob(HttpCall call, String jobId) {
+        JobStatus job = jobService.getJob(jobId);
         if (!job.user().equals(call.getUser().name())) {
             throw new SkyshardException(ErrorCode.FORBIDDEN, "job " + job.id() + " belongs to another user");
         }

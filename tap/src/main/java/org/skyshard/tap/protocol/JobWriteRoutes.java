@@ -92,7 +92,7 @@ public final class JobWriteRoutes implements Routes {
         if (duration != null) {
             var _ = parseDuration(duration);
         }
-        List<AttachedTable> uploads = context.uploadReader().readUploads(request);
+        List<AttachedTable> uploads = context.uploadReader().readUploads(call);
         String parameterError = findParameterError(parameters);
         boolean startAtOnce = run && parameterError == null && duration == null;
         String user = call.getUser().name();
@@ -114,7 +114,7 @@ public final class JobWriteRoutes implements Routes {
                 event.setJobId(job.id());
                 event.setParameters(parameters);
                 jobService.updateJob(
-                        job.id(), parameters, context.uploadReader().readUploads(request));
+                        job.id(), parameters, context.uploadReader().readUploads(call));
             });
         }
         applyLimits(request, job);

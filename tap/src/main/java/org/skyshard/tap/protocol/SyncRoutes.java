@@ -49,7 +49,7 @@ public final class SyncRoutes implements Routes {
                 call.getUser().name(),
                 query.sql(),
                 query.rowLimit(),
-                context.uploadReader().readUploads(call.getParameters()));
+                context.uploadReader().readUploads(call));
         try (QueryResult result = ZeroLimitResult.applyLimit(
                 disconnectMonitor.runWhileConnected(call, () -> queryService.executeQuery(request)),
                 query.rowLimit())) {

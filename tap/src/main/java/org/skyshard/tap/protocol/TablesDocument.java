@@ -7,11 +7,14 @@ import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.VoTableType;
 import org.skyshard.tap.format.XmlText;
 
-/** The VOSI 1.1 table set, which describes the same schemas as TAP_SCHEMA. */
-final class TablesDocument {
-    private TablesDocument() {}
+/**
+ * The VOSI 1.1 table set, which describes the same schemas as TAP_SCHEMA.
+ *
+ * @param tapPlusFlags adds an attribute that astroquery's parser requires of each column, and that schema validators reject
+ */
+record TablesDocument(boolean tapPlusFlags) {
 
-    static String formatTableSet(List<PublishedSchema> schemas, boolean includeColumns) {
+    String formatTableSet(List<PublishedSchema> schemas, boolean includeColumns) {
         XmlText xml = openDocument("vosi:tableset");
         for (PublishedSchema schema : schemas) {
             xml.openElement("schema").addElement("name", schema.name()).addElement("description", schema.description());
@@ -23,13 +26,13 @@ final class TablesDocument {
         return xml.closeElement("vosi:tableset").toString();
     }
 
-    static String formatTable(PublishedSchema.Table table) {
+    String formatTable(PublishedSchema.Table table) {
         return addTable(openDocument("vosi:table"), table, true)
                 .closeElement("vosi:table")
                 .toString();
     }
 
-    private static XmlText addTable(XmlText xml, PublishedSchema.Table table, boolean includeColumns) {
+    private XmlText addTable(XmlText xml, PublishedSchema.Table table, boolean includeColumns) {
         xml.addElement("name", table.name()).addOptionalElement("description", table.description());
         if (!includeColumns) {
             return xml;
@@ -47,13 +50,18 @@ final class TablesDocument {
         return xml;
     }
 
-    private static void addColumn(XmlText xml, PublishedSchema.Column column) {
+    private void addColumn(XmlText xml, PublishedSchema.Column column) {
         VoTableType type = VoTableType.fromDataType(column.source().type());
-        xml.openElement("column", "std", Boolean.toString(column.standard()))
+        xml.openElement(
+                        "column",
+                        "std",
+                        Boolean.toString(column.standard()),
+                        "esatapplus:flags",
+                        tapPlusFlags ? "0" : "")
                 .addElement("name", column.name())
                 .addOptionalElement("description", column.source().description())
                 .addOptionalElement("unit", column.source().unit())
-                .addOptionalElement("ucd", column.ucd())
+                .addOptionalElement("ucd", column.source().ucd())
                 .addElement(
                         "dataType",
                         type.datatype(),
@@ -67,10 +75,12 @@ final class TablesDocument {
                 .closeElement("column");
     }
 
-    private static XmlText openDocument(String rootName) {
+    private XmlText openDocument(String rootName) {
         return new XmlText()
                 .openElement(
                         rootName,
+                        "xmlns:esatapplus",
+                        tapPlusFlags ? "http://esa.int/xml/EsaTapPlus" : "",
                         "xmlns:vosi",
                         "http://www.ivoa.net/xml/VOSITables/v1.0",
                         "xmlns:vs",

@@ -11,20 +11,31 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.MultiPart;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
-import org.skyshard.tap.http.RequestParameters;
+import org.skyshard.tap.http.HttpCall;
 
-/** Reads the inline tables that a request's UPLOAD parameters name. It never fetches a URL. */
+/**
+ * Reads the tables that a request's UPLOAD parameters name. It never fetches a URL: the only URLs that it accepts are
+ * those of the caller's own job results, which it reads from the result store.
+ */
 public final class UploadReader implements AutoCloseable {
     private static final String INLINE_SCHEME = "param:";
+    private static final Pattern RESULT_URL = Pattern.compile("https?://\\S+/tap/async/([\\w-]+)/results/result");
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
+    private final JobAccess jobs;
     private final Path temporaryDirectory;
     private final long maxBytes;
     private final long maxRows;
@@ -35,7 +46,8 @@ public final class UploadReader implements AutoCloseable {
     private final ExecutorService largeFilePool = createPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
-    public UploadReader(Path temporaryDirectory, long maxBytes, long maxRows) {
+    public UploadReader(JobService jobService, Path temporaryDirectory, long maxBytes, long maxRows) {
+        jobs = new JobAccess(jobService);
         this.temporaryDirectory = temporaryDirectory;
         this.maxBytes = maxBytes;
         this.maxRows = maxRows;
@@ -46,8 +58,8 @@ public final class UploadReader implements AutoCloseable {
                 2, Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 
-    List<AttachedTable> readUploads(RequestParameters parameters) throws IOException {
-        List<String> values = parameters.getValues("UPLOAD");
+    List<AttachedTable> readUploads(HttpCall call) throws IOException {
+        List<String> values = call.getParameters().getValues("UPLOAD");
         if (values.isEmpty()) {
             return List.of();
         }
@@ -66,8 +78,7 @@ public final class UploadReader implements AutoCloseable {
             } else if (!names.add(fields[0].toUpperCase(Locale.ROOT))) {
                 throw createError("two uploads are named " + fields[0]);
             }
-            TableFiles.Table file =
-                    readPart(fields[0], findPart(parameters, fields[0], fields[1]), maxBytes - byteCount);
+            TableFiles.Table file = readTable(call, fields[0], fields[1], maxBytes - byteCount);
             byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
             tables.add(AttachedTables.createTable("TAP_UPLOAD." + fields[0], file.columns(), file.batches()));
             rowCount += tables.getLast().schema().rowCount();
@@ -80,16 +91,39 @@ public final class UploadReader implements AutoCloseable {
         return tables;
     }
 
-    private static MultiPart.Part findPart(RequestParameters parameters, String name, String location) {
-        if (!location.startsWith(INLINE_SCHEME)) {
-            throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
+    private TableFiles.Table readTable(HttpCall call, String name, String location, long remainingBytes)
+            throws IOException {
+        Matcher resultUrl = RESULT_URL.matcher(location);
+        if (resultUrl.matches()) {
+            return readJobResult(name, jobs.getOwnJob(call, resultUrl.group(1)).id(), remainingBytes);
+        } else if (!location.startsWith(INLINE_SCHEME)) {
+            throw createError(
+                    "upload " + name
+                            + " must be inline (param:PART) or the result of one of your jobs: this service does not fetch URLs");
         }
         String partName = location.substring(INLINE_SCHEME.length());
-        MultiPart.Part part = parameters.getPart(partName);
+        MultiPart.Part part = call.getParameters().getPart(partName);
         if (part == null) {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
-        return part;
+        return readPart(name, part, remainingBytes);
+    }
+
+    private TableFiles.Table readJobResult(String name, String jobId, long remainingBytes) {
+        try (QueryResult result = jobs.jobService().openResult(jobId);
+                BatchSource rows = result.openRows()) {
+            List<Batch> batches = new ArrayList<>();
+            long byteCount = 0;
+            for (Batch batch; (batch = rows.readBatch()) != null; ) {
+                batches.add(batch);
+                byteCount += Batches.getByteSize(batch);
+                if (byteCount > remainingBytes) {
+                    throw new SkyshardException(
+                            ErrorCode.LIMIT_EXCEEDED, "upload " + name + " exceeds max_upload_bytes=" + maxBytes);
+                }
+            }
+            return new TableFiles.Table(result.getColumns(), batches);
+        }
     }
 
     private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {

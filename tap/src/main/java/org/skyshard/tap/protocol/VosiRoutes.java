@@ -22,11 +22,15 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
                 Access.PUBLIC,
                 call -> call.sendXml(capabilities.formatXml(call.getBaseUrl())));
         router.addRoute("GET", "/tap/availability", Access.PUBLIC, this::sendAvailability);
-        router.addRoute("GET", "/tap/tables", Access.USER, call -> {
-            boolean includeColumns = !"min".equals(call.getParameters().getValue("DETAIL"));
-            call.sendXml(TablesDocument.formatTableSet(backend.getReleases().describeSchemas(), includeColumns));
-        });
-        router.addRoute("GET", "/tap/tables/{name}", Access.USER, this::sendTable);
+        router.addRoute("GET", "/tap/tables", Access.USER, this::sendTableSet);
+        router.addRoute(
+                "GET",
+                "/tap/tables/{name}",
+                Access.USER,
+                call -> call.sendXml(createTablesDocument(call)
+                        .formatTable(selectTable(call.getPathParameter("name"))
+                                .tables()
+                                .getFirst())));
         router.addRoute("GET", "/tap/examples", Access.USER, this::sendExamples);
     }
 
@@ -39,16 +43,32 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
         call.sendXml(xml.closeElement("availability").toString());
     }
 
-    private void sendTable(HttpCall call) throws IOException {
-        String name = call.getPathParameter("name");
-        // The current release comes first, so an unqualified name finds its table.
-        PublishedSchema.Table table = backend.getReleases().describeSchemas().stream()
-                .flatMap(schema -> schema.tables().stream()
-                        .filter(candidate -> candidate.name().equalsIgnoreCase(name)
-                                || candidate.name().equalsIgnoreCase(schema.name() + "." + name)))
-                .findFirst()
-                .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "unknown table " + name));
-        call.sendXml(TablesDocument.formatTable(table));
+    /** astroquery selects one table with the parameter TABLES, and takes the first table of the response. */
+    private void sendTableSet(HttpCall call) throws IOException {
+        String name = call.getParameters().getValue("TABLES");
+        boolean includeColumns = !"min".equals(call.getParameters().getValue("DETAIL"));
+        List<PublishedSchema> schemas =
+                name == null ? backend.getReleases().describeSchemas() : List.of(selectTable(name));
+        call.sendXml(createTablesDocument(call).formatTableSet(schemas, includeColumns));
+    }
+
+    /** Returns a schema with only the named table. The current release comes first, so it resolves unqualified names. */
+    private PublishedSchema selectTable(String name) {
+        for (PublishedSchema schema : backend.getReleases().describeSchemas()) {
+            for (PublishedSchema.Table table : schema.tables()) {
+                if (table.name().equalsIgnoreCase(name) || table.name().equalsIgnoreCase(schema.name() + "." + name)) {
+                    return new PublishedSchema(schema.name(), schema.description(), List.of(table));
+                }
+            }
+        }
+        throw new SkyshardException(ErrorCode.NOT_FOUND, "unknown table " + name);
+    }
+
+    /** astroquery sends no User-Agent with its GET requests. */
+    private static TablesDocument createTablesDocument(HttpCall call) {
+        String userAgent = call.getHeader("User-Agent");
+        call.setHeader("Vary", "User-Agent");
+        return new TablesDocument(userAgent == null || userAgent.startsWith("astroquery"));
     }
 
     private void sendExamples(HttpCall call) throws IOException {

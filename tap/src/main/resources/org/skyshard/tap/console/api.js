@@ -2,7 +2,7 @@
 // Requests to the coordinator. Paths are relative, so that the console works under a proxy's path prefix.
 
 /**
- * @typedef {{name: string, indexed: boolean, ucd: string, source: {type: string, unit: string, description: string}}} Column
+ * @typedef {{name: string, indexed: boolean, source: {type: string, unit: string, ucd: string, description: string}}} Column
  * @typedef {{name: string, description: string, row_count: ?number, columns: Column[]}} Table
  * @typedef {{name: string, description: string, tables: Table[]}} Schema
  * @typedef {{name: string, query: string}} Example

@@ -30,20 +30,19 @@ export function createElement(tag, properties, ...children) {
 export const createSpan = (className, text) => createElement("span", { className }, text);
 
 /**
- * Makes a group of buttons exclusive, and returns a function that selects one by value.
+ * Makes a group of buttons exclusive.
  * @param {string} id
  * @param {(value: string) => void} onSelect
- * @returns {(value: string) => void}
+ * @returns {void}
  */
 export function createTabs(id, onSelect) {
   const buttons = [...getElement(id, HTMLElement).querySelectorAll("button")];
-  /** @param {string} value */
-  const selectTab = value => {
-    buttons.forEach(button => button.setAttribute("aria-pressed", String(button.value === value)));
-    onSelect(value);
-  };
-  buttons.forEach(button => (button.onclick = () => selectTab(button.value)));
-  return selectTab;
+  for (const button of buttons) {
+    button.onclick = () => {
+      buttons.forEach(other => other.setAttribute("aria-pressed", String(other === button)));
+      onSelect(button.value);
+    };
+  }
 }
 
 /** @type {(value: number) => string} */

@@ -25,7 +25,7 @@ export function showSchemas(schemas) {
 /** @type {(table: Table, searchText: string, expanded: boolean) => HTMLElement[]} */
 function renderTable(table, searchText, expanded) {
   const columns = table.columns.filter(column =>
-    `${table.name} ${column.name} ${column.ucd} ${column.source.description}`.toLowerCase().includes(searchText));
+    `${table.name} ${column.name} ${column.source.ucd} ${column.source.description}`.toLowerCase().includes(searchText));
   const size = createSpan("muted", table.row_count === null ? "" : `${formatCompact(table.row_count)} rows`);
   const summary = createElement("summary", { title: table.description }, table.name, size);
   return columns.length === 0
@@ -35,8 +35,8 @@ function renderTable(table, searchText, expanded) {
 
 /** @type {(column: Column) => HTMLElement} */
 function renderColumn(column) {
-  const { type, unit, description } = column.source;
-  const title = [description, column.ucd, column.indexed ? "Indexed" : ""].filter(Boolean).join("\n");
+  const { type, unit, ucd, description } = column.source;
+  const title = [description, ucd, column.indexed ? "Indexed" : ""].filter(Boolean).join("\n");
   return createElement(
     "button",
     { className: "column", title, onclick: () => insertText(column.name) },

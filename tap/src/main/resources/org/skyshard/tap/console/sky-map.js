@@ -26,7 +26,7 @@ let health = null;
 /** @type {?Job} */
 let scannedJob = null;
 
-export const selectMapMode = createTabs("map-tabs", value => {
+createTabs("map-tabs", value => {
   mode = value;
   drawMap();
 });
@@ -122,7 +122,7 @@ function createScanLayer() {
   return {
     getColor: chunkId => (completed.has(chunkId) ? density.getColor(chunkId).map(channel => channel + 24) : COLORS.pending),
     legend: [createSwatch(...DENSITY_COLORS), `${completed.size} scanned`, createSwatch(COLORS.pending), "pending or pruned"],
-    detail: progress ? `Job ${scannedJob?.id}` : "None of your jobs is scanning this release",
+    detail: progress ? `The current stage of job ${scannedJob?.id}` : "None of your jobs is scanning this release",
   };
 }
 

@@ -1,0 +1,90 @@
+package org.skyshard.testing.tap;
+
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** The console in headless Chromium. */
+final class Browser implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final ChromeDriver driver;
+
+    Browser(String url, Path downloadDirectory) {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Programs.findExecutable("chromium"))
+                .addArguments("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--window-size=1440,900")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-quic")
+                .setExperimentalOption("prefs", Map.of("download.default_directory", downloadDirectory.toString()));
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        // The secured test cluster has its own certificate authority.
+        options.setAcceptInsecureCerts(true);
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(Programs.findExecutable("chromedriver"))
+                        .build(),
+                options);
+        driver.get(url);
+    }
+
+    WebElement findElement(String selector) {
+        return driver.findElement(By.cssSelector(selector));
+    }
+
+    int countElements(String selector) {
+        return driver.findElements(By.cssSelector(selector)).size();
+    }
+
+    void clickElement(String selector) {
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> findElement(selector).click());
+    }
+
+    void typeText(String selector, String text) {
+        findElement(selector).clear();
+        findElement(selector).sendKeys(text);
+    }
+
+    void waitForText(String selector, String expectedText) {
+        await(selector + " contains " + expectedText)
+                .atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> findElement(selector).getText(), text -> text.contains(expectedText));
+    }
+
+    /** Returns the number of different pixel values in a canvas. */
+    long countColors(String selector) {
+        return (Long) driver.executeScript("""
+                const canvas = arguments[0];
+                const image = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
+                return new Set(new Uint32Array(image.data.buffer)).size;
+                """, findElement(selector));
+    }
+
+    /** Returns the script errors, failed requests and policy violations since the last call. */
+    List<String> readErrors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+                .map(LogEntry::getMessage)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+}

@@ -1,0 +1,189 @@
+package org.skyshard.testing.tap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.skyshard.testing.ProcessCluster.runCommand;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.common.client.Credentials;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.tap.http.Json;
+import org.skyshard.testing.ProcessCluster;
+
+/** Drives pyvo, astroquery, STILTS, the command line and the console against a cluster without credentials. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class TapClientsTest {
+    private static final String COUNT_QUERY = "SELECT COUNT(ra + dec) AS n FROM object";
+
+    @TempDir
+    static Path directory;
+
+    private static ProcessCluster cluster;
+    private static TapClient client;
+    private static Programs programs;
+    private static String url;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
+        url = cluster.getUrl(0);
+        client = new TapClient(url, Credentials.NONE);
+        SampleReleases.publishLabels(client, directory);
+        SampleReleases.publishSurvey(client);
+        programs = new Programs(directory, Map.of("SKYSHARD_URL", url, "MPLBACKEND", "Agg"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+        client.close();
+    }
+
+    @Test
+    void passesTaplint() throws Exception {
+        // taplint exits with status 0 whatever it finds. Stage LOC fails on any service without an observing plan.
+        assertThat(programs.runStilts("taplint", "tapurl=" + url + "/tap", "report=EWF", "stages=-LOC")
+                        .getSuccessfulOutput())
+                .containsPattern("Totals: Errors: 0; Warnings: \\d+; Failures: 0");
+    }
+
+    @Test
+    void servesPyvoAndAstroquery() throws Exception {
+        assertThat(programs.runPythonTests("test_clients.py").getSuccessfulOutput())
+                .contains("\nOK");
+    }
+
+    @Test
+    void servesStilts() throws Exception {
+        Files.writeString(directory.resolve("ids.csv"), "id,note\n2,match\n7,none\n");
+        for (String sync : new String[] {"sync=true", "sync=false"}) {
+            String query =
+                    "adql=SELECT u.note, l.RAJ2000 FROM TAP_UPLOAD.ids AS u JOIN labels.label AS l ON l.id = u.id";
+            assertThat(programs.runStilts(
+                                    "tapquery",
+                                    "tapurl=" + url + "/tap",
+                                    sync,
+                                    query,
+                                    "nupload=1",
+                                    "upload1=ids.csv",
+                                    "ufmt1=csv",
+                                    "upname1=ids",
+                                    "ofmt=csv")
+                            .getSuccessfulOutput())
+                    .contains("note,RAJ2000\nmatch,10.6\n");
+        }
+    }
+
+    @Test
+    void runsEveryExample() throws Exception {
+        JsonNode examples = Json.MAPPER.readTree(client.getText("/api/catalog")).get("examples");
+        assertThat(examples).hasSizeGreaterThan(5);
+        for (JsonNode example : examples) {
+            assertThat(client.fetchRows(example.get("query").asText()))
+                    .as(example.toString())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void runsTheTutorial() throws Exception {
+        String tutorial = Files.readString(Programs.MODULE_DIRECTORY.resolve("../docs/tutorial.md"));
+        String script = Pattern.compile("```python\n(.*?)```", Pattern.DOTALL)
+                .matcher(tutorial)
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining("\n"));
+        programs.runPython(Files.writeString(directory.resolve("tutorial.py"), script))
+                .getSuccessfulOutput();
+        assertThat(directory.resolve("colour_magnitude.png")).isNotEmptyFile();
+    }
+
+    @Test
+    void servesTheCommandLine() throws Exception {
+        assertThat(runCommand("query", "--url", url, COUNT_QUERY).getSuccessfulOutput())
+                .isEqualTo("n\n20000\n");
+        assertThat(runCommand("query", "--url", url, "--async", "--format", "table", COUNT_QUERY)
+                        .getSuccessfulOutput())
+                .isEqualTo("n\n20000\n");
+        String jobId = runCommand("query", "--url", url, "--detach", COUNT_QUERY)
+                .getSuccessfulOutput()
+                .strip();
+        Path file = directory.resolve("count.vot");
+        runCommand("job", "result", "--url", url, "--output", file.toString(), jobId)
+                .getSuccessfulOutput();
+        assertThat(file).content().contains("<VOTABLE", "dr1");
+        assertThat(runCommand("job", "list", "--url", url).getSuccessfulOutput())
+                .containsPattern(jobId + " +COMPLETED");
+        assertThat(runCommand("job", "status", "--url", url, jobId).getSuccessfulOutput())
+                .contains("dr1", COUNT_QUERY);
+        ProcessCluster.CommandResult failure = runCommand("query", "--url", url, "SELECT absent FROM object");
+        assertThat(failure.exitStatus()).isNotZero();
+        assertThat(failure.errorOutput()).containsIgnoringCase("absent").hasLineCount(1);
+    }
+
+    @Test
+    void servesTheConsole() throws Exception {
+        try (Browser browser = new Browser(url, directory)) {
+            browser.waitForText("#cluster-summary", "2 workers · 48 chunks");
+            browser.waitForText("#schema", "r_psf_flux");
+            assertThat(browser.countColors("#sky")).isGreaterThan(20);
+            browser.clickElement("#run");
+            browser.waitForText("#result-status", "release dr1");
+            browser.clickElement("#result-tabs [value=plot]");
+            await().atMost(Browser.TIMEOUT).until(() -> browser.countColors("#plot-canvas") > 10);
+            browser.clickElement("#result-tabs [value=table]");
+
+            browser.typeText("#sql", "SELECT text AS \"<img>\", 9007199254740993 FROM labels.label WHERE id = 1");
+            browser.clickElement("#submit");
+            browser.waitForText(".job", "<img>");
+            browser.waitForText(".job", "COMPLETED");
+            browser.clickElement(".job .toolbar:last-child button");
+            browser.waitForText("#table tbody", SampleReleases.MARKUP + " 9007199254740993");
+            assertThat(browser.countElements("img")).as("only the logo").isOne();
+            browser.clickElement(".job option[value=parquet]");
+            Path download = directory.resolve(client.listJobs(1).getFirst().id() + ".parquet");
+            await().atMost(Browser.TIMEOUT).until(() -> Files.exists(download) && Files.size(download) > 0);
+
+            browser.findElement("#upload-file")
+                    .sendKeys(Files.writeString(directory.resolve("upload.csv"), "x\n20\n22\n")
+                            .toString());
+            browser.typeText("#sql", "SELECT SUM(x) FROM TAP_UPLOAD.upload");
+            browser.clickElement("#run");
+            browser.waitForText("#table tbody", "42");
+            assertThat(browser.readErrors()).isEmpty();
+
+            browser.typeText("#sql", "SELECT absent FROM object");
+            browser.clickElement("#run");
+            browser.waitForText("#error", "absent");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void namesUnavailableChunksInEveryClient() throws Exception {
+        cluster.killNodes("worker-1");
+        assertThat(programs.runPythonTests("test_unavailable_chunks.py").getSuccessfulOutput())
+                .contains("\nOK");
+        Programs.Outcome stilts =
+                programs.runStilts("tapquery", "tapurl=" + url + "/tap", "adql=" + COUNT_QUERY, "sync=true");
+        assertThat(stilts.exitStatus()).isNotZero();
+        assertThat(stilts.output()).contains("chunk");
+        try (Browser browser = new Browser(url, directory)) {
+            browser.waitForText("#cluster-summary", "with missing replicas");
+            browser.clickElement("#map-tabs [value=replicas]");
+            assertThat(browser.findElement("#legend").getText()).containsPattern("[1-9]\\d* unavailable");
+        }
+    }
+}
