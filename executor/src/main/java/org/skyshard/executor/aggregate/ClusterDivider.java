@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
-import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
 
@@ -14,20 +14,20 @@ public final class ClusterDivider {
     private static final int MAXIMUM_RETAINED_SUBKEY_COUNT = 1 << 12;
 
     private final List<Integer> subkeyColumns = new ArrayList<>();
-    private final GroupTable subkeys;
+    private final List<DataType> subkeyTypes = new ArrayList<>();
+    private CachedGroupTable subkeys;
     private int[] groupedRows = new int[0];
     private int[] ids = new int[0];
 
     /** The subkey consists of the key columns other than the clustered one. */
     public ClusterDivider(List<DataType> inputTypes, List<Integer> keyColumns, int clusteredColumn) {
-        List<DataType> subkeyTypes = new ArrayList<>();
         for (int column : keyColumns) {
             if (column != clusteredColumn) {
                 subkeyColumns.add(column);
                 subkeyTypes.add(inputTypes.get(column));
             }
         }
-        subkeys = new GroupTable(subkeyTypes);
+        subkeys = new CachedGroupTable(subkeyTypes);
     }
 
     /**
@@ -51,7 +51,7 @@ public final class ClusterDivider {
             groupedRows = new int[ids.length + Workspace.PADDING];
         }
         if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
-            subkeys.clear();
+            subkeys = new CachedGroupTable(subkeyTypes);
         }
         CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BytesColumn;
-import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.RowCopier;
@@ -59,7 +59,7 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows) {
     }
 
     /** Returns the table's group of each bitmap. Several codes may have the same string, and so the same group. */
-    int[] insertKeys(RowBatch batch, List<Integer> keyColumns, GroupTable table) {
+    int[] insertKeys(RowBatch batch, List<Integer> keyColumns, CachedGroupTable table) {
         int[] groups = new int[bitmaps.size()];
         table.insertRows(RowCopier.viewColumns(batch, keyColumns), sampleRows, groups.length, groups);
         return groups;

@@ -11,7 +11,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Vectors;
-import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.plan.AggregateCall;
 
 /** Passes the first occurrence of each combination of group and arguments to another accumulator. */
@@ -19,7 +19,7 @@ final class DistinctAccumulator implements Accumulator {
     private final List<DataType> argumentTypes;
     private final Accumulator delegate;
     /** The keys are the arguments and the group ID; an entry is one such combination. */
-    private final GroupTable entries;
+    private final CachedGroupTable entries;
     /** Merged rows of the same layout that are not yet in {@link #entries}. */
     private final BatchBuilder pendingRows;
 
@@ -31,7 +31,7 @@ final class DistinctAccumulator implements Accumulator {
         this.delegate = delegate;
         List<DataType> entryTypes = new ArrayList<>(argumentTypes);
         entryTypes.add(DataType.INTEGER);
-        entries = new GroupTable(entryTypes);
+        entries = new CachedGroupTable(entryTypes);
         pendingRows = new BatchBuilder(entryTypes);
     }
 

@@ -9,7 +9,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
@@ -22,7 +22,7 @@ final class GroupStates {
     private static final int MINIMUM_SORTED_GROUP_SIZE = 16;
 
     private final AggregateLayout layout;
-    private final GroupTable table;
+    private final CachedGroupTable table;
     private final Accumulator[] accumulators;
     private int[] groupIds = new int[0];
     private int[] groupedRows = new int[0];
@@ -31,7 +31,7 @@ final class GroupStates {
 
     GroupStates(AggregateLayout layout) {
         this.layout = layout;
-        table = new GroupTable(layout.getKeyTypes());
+        table = new CachedGroupTable(layout.getKeyTypes());
         accumulators = new Accumulator[layout.getStates().size()];
         Arrays.setAll(accumulators, index -> layout.getStates().get(index).createAccumulator(capacity));
     }

@@ -14,6 +14,8 @@ public final class GroupTable {
     /** The result of looking up a key that was never inserted. */
     public static final int ABSENT = -1;
 
+    private static final int COLLIDED = -2;
+
     private static final int INITIAL_SLOT_COUNT = 16;
     /** A table below this size stays sparse: it fits the cache, where mispredicted probes are the main cost. */
     private static final int SPARSE_SLOT_COUNT = 1 << 14;
@@ -43,10 +45,12 @@ public final class GroupTable {
         resizeGroupWords(wordCount);
         long[][] words = encoder.getWords();
         long[] hashes = encoder.getHashes();
-        int i = 0;
-        while ((i = findGroups(words, wordCount, hashes, i, count, groupIds)) < count) {
-            groupIds[i] = addGroup(words, wordCount, hashes[i], i);
-            i++;
+        probeFirstSlots(words, wordCount, hashes, count, groupIds);
+        for (int i = 0; i < count; i++) {
+            if (groupIds[i] < 0) {
+                int group = findGroup(words, wordCount, hashes[i], i);
+                groupIds[i] = group == ABSENT ? addGroup(words, wordCount, hashes[i], i) : group;
+            }
         }
     }
 
@@ -81,6 +85,11 @@ public final class GroupTable {
         groupCount = 0;
     }
 
+    /** Has an element at the index of each string key. */
+    BytesInterner[] getInterners() {
+        return interners;
+    }
+
     private KeyEncoder createEmptyEncoder() {
         for (int key = 0; key < interners.length; key++) {
             if (keyTypes.get(key) == DataType.VARCHAR || keyTypes.get(key) == DataType.BINARY) {
@@ -94,26 +103,43 @@ public final class GroupTable {
         return encoder.isNullFlagged() ? groupWords.length : encoder.getValueWordCount();
     }
 
-    /** Resolves positions from {@code start} on, and returns the first whose key is absent, or {@code count}. */
-    private int findGroups(long[][] words, int wordCount, long[] hashes, int start, int count, int[] groupIds) {
+    /**
+     * Sets each ID to the group in the key's first slot, {@link #ABSENT} if that is empty, or {@link #COLLIDED}. The
+     * loops have no dependent branch, so their cache misses overlap.
+     */
+    private void probeFirstSlots(long[][] words, int wordCount, long[] hashes, int count, int[] groupIds) {
         long[] table = slots;
         int mask = table.length - 2;
         int shift = Long.numberOfLeadingZeros(mask);
-        for (int i = start; i < count; i++) {
-            long hash = hashes[i];
-            for (int slot = (int) (hash >>> shift) & mask; ; slot = slot + 2 & mask) {
-                int group = (int) table[slot + 1] - 1;
-                if (group == ABSENT) {
-                    return i;
-                }
-                // Equal hashes and equal other words imply an equal first word, because each step is a bijection.
-                if (table[slot] == hash && hasEqualWords(words, wordCount, i, group)) {
-                    groupIds[i] = group;
-                    break;
+        for (int i = 0; i < count; i++) {
+            int slot = (int) (hashes[i] >>> shift) & mask;
+            int group = (int) table[slot + 1] - 1;
+            long difference = table[slot] ^ hashes[i];
+            int collidedMask = (int) ((difference | -difference) >> 63) & ~(group >> 31);
+            groupIds[i] = group & ~collidedMask | COLLIDED & collidedMask;
+        }
+        for (int word = 1; word < wordCount && groupCount > 0; word++) {
+            long[] probedWords = words[word];
+            long[] storedWords = groupWords[word];
+            for (int i = 0; i < count; i++) {
+                int group = groupIds[i];
+                long difference = (probedWords[i] ^ storedWords[group & ~(group >> 31)]) & ~(group >> 31);
+                if (difference != 0) {
+                    groupIds[i] = COLLIDED;
                 }
             }
         }
-        return count;
+    }
+
+    /** Equal hashes and equal other words imply an equal first word, because each step of the hash is a bijection. */
+    private int findGroup(long[][] words, int wordCount, long hash, int index) {
+        int mask = slots.length - 2;
+        for (int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask)) & mask; ; slot = slot + 2 & mask) {
+            int group = (int) slots[slot + 1] - 1;
+            if (group == ABSENT || (slots[slot] == hash && hasEqualWords(words, wordCount, index, group))) {
+                return group;
+            }
+        }
     }
 
     private boolean hasEqualWords(long[][] words, int wordCount, int index, int group) {
@@ -180,13 +206,16 @@ public final class GroupTable {
             lookupEncoder.encodeRows(keys, rows, count);
             long[][] words = lookupEncoder.getWords();
             int wordCount = getStoredWordCount();
-            int i = 0;
-            while ((i = findGroups(words, wordCount, lookupEncoder.getHashes(), i, count, groupIds)) < count) {
-                groupIds[i++] = ABSENT;
+            long[] hashes = lookupEncoder.getHashes();
+            probeFirstSlots(words, wordCount, hashes, count, groupIds);
+            for (int i = 0; i < count; i++) {
+                if (groupIds[i] == COLLIDED) {
+                    groupIds[i] = findGroup(words, wordCount, hashes[i], i);
+                }
             }
             // A table that stores no flag words has no key with a NULL flag.
             for (int word = wordCount; lookupEncoder.isNullFlagged() && word < words.length; word++) {
-                for (i = 0; i < count; i++) {
+                for (int i = 0; i < count; i++) {
                     groupIds[i] = words[word][i] == 0 ? groupIds[i] : ABSENT;
                 }
             }

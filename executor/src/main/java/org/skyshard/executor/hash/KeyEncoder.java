@@ -123,7 +123,10 @@ final class KeyEncoder {
         switch (keyColumn) {
             case IntColumn(int[] values, long[] nulls) -> {
                 for (int i = 0; i < count; i++) {
-                    output[i] = Bitmaps.isSet(nulls, rows[i]) ? NULL_INTEGER : values[rows[i]];
+                    output[i] = values[rows[i]];
+                }
+                for (int i = 0; nulls != null && i < count; i++) {
+                    output[i] = Bitmaps.isSet(nulls, rows[i]) ? NULL_INTEGER : output[i];
                 }
             }
             case LongColumn(long[] values, long[] nulls) -> encodeLongs(key, values, nulls, rows, count, output);
@@ -133,13 +136,15 @@ final class KeyEncoder {
             }
             case FloatColumn(float[] values) -> {
                 for (int i = 0; i < count; i++) {
-                    output[i] = KeyHashes.getNormalizedBits(values[rows[i]]);
+                    output[i] = Double.doubleToRawLongBits(values[rows[i]] + 0.0);
                 }
+                normalizeNaNs(output, count);
             }
             case DoubleColumn(double[] values) -> {
                 for (int i = 0; i < count; i++) {
-                    output[i] = KeyHashes.getNormalizedBits(values[rows[i]]);
+                    output[i] = Double.doubleToRawLongBits(values[rows[i]] + 0.0);
                 }
+                normalizeNaNs(output, count);
             }
             case BooleanColumn(long[] values, long[] nulls) -> {
                 for (int i = 0; i < count; i++) {
@@ -182,6 +187,14 @@ final class KeyEncoder {
             index += keyTypes.get(previous) == DataType.DECIMAL ? 2 : 1;
         }
         return index;
+    }
+
+    /** Sets all bits of each NaN, without a branch. */
+    private static void normalizeNaNs(long[] words, int count) {
+        long infinityBits = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+        for (int i = 0; i < count; i++) {
+            words[i] |= infinityBits - (words[i] & Long.MAX_VALUE) >> 63;
+        }
     }
 
     private static void combineHashes(long[] words, int count, long[] hashes) {

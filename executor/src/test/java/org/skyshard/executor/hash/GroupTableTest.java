@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.RandomRows;
@@ -85,5 +86,57 @@ class GroupTableTest {
 
         table.insertRows(batch.columns(), rows, 4, ids);
         assertThat(ids).containsExactly(0, 1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23})
+    void assignsTheSameIdsThroughTheDenseCache(int seed) {
+        Random random = new Random(seed * 7919L);
+        List<DataType> types = random.ints(1 + seed % 3, 0, 5)
+                .mapToObj(List.of(
+                        DataType.INTEGER, DataType.BIGINT, DataType.DOUBLE, DataType.VARCHAR, DataType.BOOLEAN)::get)
+                .toList();
+        GroupTable expected = new GroupTable(types);
+        CachedGroupTable actual = new CachedGroupTable(types);
+        int origin = List.of(-3, Integer.MAX_VALUE - 12, Integer.MIN_VALUE).get(random.nextInt(3));
+        for (int round = 0; round < 16; round++) {
+            BatchBuilder builder = new BatchBuilder(types);
+            int rowCount = 1 + random.nextInt(3000);
+            for (int row = 0; row < rowCount; row++) {
+                int range = 3 + round;
+                boolean withOutliers = round > 9;
+                builder.appendObjects(types.stream()
+                        .map(type -> createKey(random, type, origin + random.nextInt(range), withOutliers))
+                        .toArray());
+            }
+            int step = 1 + random.nextInt(6);
+            int[] rows = IntStream.iterate(0, row -> row < rowCount, row -> row + 1 + random.nextInt(step))
+                    .toArray();
+            int[] expectedIds = new int[rows.length];
+            int[] actualIds = new int[rows.length];
+
+            expected.insertRows(builder.getBatch().columns(), rows, rows.length, expectedIds);
+            actual.insertRows(builder.getBatch().columns(), rows, rows.length, actualIds);
+
+            assertThat(actualIds).isEqualTo(expectedIds);
+        }
+    }
+
+    private static Object createKey(Random random, DataType type, int value, boolean withOutliers) {
+        boolean outlier = withOutliers && random.nextInt(100) == 0;
+        if (random.nextInt(20) == 0) {
+            return null;
+        }
+        return switch (type) {
+            case INTEGER -> (Object) (outlier ? ~value : value);
+            case BIGINT -> outlier ? value + (1L << 32) : value;
+            case DOUBLE ->
+                outlier
+                        ? List.of(value + 0.25, -0.0, 1e-300, 1e300, Double.NEGATIVE_INFINITY)
+                                .get(random.nextInt(5))
+                        : value;
+            case VARCHAR -> Integer.toString(value);
+            default -> value % 2 == 0;
+        };
     }
 }

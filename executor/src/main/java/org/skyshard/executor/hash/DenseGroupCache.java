@@ -1,0 +1,224 @@
+package org.skyshard.executor.hash;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Vectors;
+
+/**
+ * Caches the group IDs of a table whose keys are small integers, whatever their type: bin numbers, detectors, interned
+ * strings. The cache is an array with one dimension for each key, so a row costs a few vector operations and one load.
+ * It is never authoritative: a row outside the ranges, or in an empty cell, is a miss that the table resolves.
+ */
+final class DenseGroupCache {
+    private static final int MAXIMUM_KEY_COUNT = 8;
+    private static final int MAXIMUM_CELL_COUNT = 1 << 22;
+    private static final int CELLS_PER_GROUP = 32;
+    private static final int MINIMUM_CELL_LIMIT = 1 << 12;
+    private static final int MAXIMUM_DICTIONARY_SIZE = 256;
+    private static final long MAXIMUM_MAGNITUDE = 1L << 50;
+    /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
+    private static final double MINIMUM_DENSE_FRACTION = 0.3;
+
+    private final BytesInterner[] interners;
+    private final DenseKernels.Dimension[] dimensions;
+    /** The group of cell i is at index i + 1; index 0 serves the rows that are out of range. */
+    private final int[] cellGroups;
+
+    private final ColumnVector[] gatheredKeys;
+    private final BytesDictionary[] translatedDictionaries;
+    private final int[][] codeTerms;
+    private int[] cells = new int[0];
+    private boolean cellsAreByRow;
+
+    private DenseGroupCache(BytesInterner[] interners, DenseKernels.Dimension[] dimensions, int cellCount) {
+        this.interners = interners;
+        this.dimensions = dimensions;
+        cellGroups = new int[cellCount + 1];
+        Arrays.fill(cellGroups, GroupTable.ABSENT);
+        gatheredKeys = new ColumnVector[dimensions.length];
+        translatedDictionaries = new BytesDictionary[dimensions.length];
+        codeTerms = new int[dimensions.length][];
+    }
+
+    /** Returns an empty cache whose ranges enclose the given keys of all groups, or null if it would be too sparse. */
+    static @Nullable DenseGroupCache createCache(
+            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners) {
+        if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
+            return null;
+        }
+        long cellLimit = Math.clamp((long) CELLS_PER_GROUP * groupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);
+        DenseKernels.Dimension[] dimensions = new DenseKernels.Dimension[groupKeys.size()];
+        long cellCount = 1;
+        for (int key = 0; key < dimensions.length; key++) {
+            long minimum = MAXIMUM_MAGNITUDE;
+            long maximum = -MAXIMUM_MAGNITUDE;
+            for (int group = 0; group < groupCount; group++) {
+                if (!groupKeys.get(key).isNull(group)) {
+                    double value = getNumber(groupKeys.get(key), group);
+                    if (value != Math.rint(value) || Math.abs(value) > (double) MAXIMUM_MAGNITUDE) {
+                        return null;
+                    }
+                    minimum = Math.min(minimum, (long) value);
+                    maximum = Math.max(maximum, (long) value);
+                }
+            }
+            if (minimum > maximum) {
+                minimum = 0;
+                maximum = 0;
+            }
+            long margin = (maximum - minimum) / 4;
+            if (groupKeys.get(key) instanceof IntColumn) {
+                // The kernel subtracts in 32 bits, so the range must not wrap around.
+                margin = Math.min(margin, Math.min(minimum - Integer.MIN_VALUE, Integer.MAX_VALUE - maximum));
+            }
+            long size = maximum - minimum + 1 + 2 * margin;
+            if (size + 1 > cellLimit / cellCount) {
+                return null;
+            }
+            dimensions[key] = new DenseKernels.Dimension(minimum - margin, (int) size, (int) cellCount);
+            cellCount *= size + 1;
+        }
+        return new DenseGroupCache(interners, dimensions, (int) cellCount);
+    }
+
+    /** Sets each group ID, or {@link GroupTable#ABSENT}, and returns true if there is any such miss. */
+    boolean findRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
+        int lastRow = rows[count - 1];
+        cellsAreByRow = count >= MINIMUM_DENSE_FRACTION * lastRow && findMaximum(rows, count) == lastRow;
+        int cellCount = cellsAreByRow ? lastRow + 1 : count;
+        if (cells.length < cellCount) {
+            cells = new int[cellCount + cellCount / 4];
+        }
+        Arrays.fill(cells, 0, cellCount, 1);
+        for (int key = 0; key < dimensions.length; key++) {
+            if (!cellsAreByRow) {
+                gatheredKeys[key] = Vectors.gather(keys.get(key), rows, 0, count, gatheredKeys[key]);
+            }
+            addKey(key, cellsAreByRow ? keys.get(key) : gatheredKeys[key], cellCount);
+        }
+        for (int i = 0; i < cellCount; i++) {
+            cells[i] = Math.max(0, cells[i]);
+        }
+        return (cellsAreByRow ? loadGroups(rows, count, groupIds) : loadGroups(count, groupIds)) < 0;
+    }
+
+    /** Caches the group of a miss of the last {@link #findRows}. Returns false if its key is outside the ranges. */
+    boolean storeGroup(int position, int row, int group) {
+        int cell = cells[cellsAreByRow ? row : position];
+        if (cell > 0) {
+            cellGroups[cell] = group;
+        }
+        return cell > 0;
+    }
+
+    long getRetainedBytes() {
+        return 4L * cellGroups.length;
+    }
+
+    private int loadGroups(int[] rows, int count, int[] groupIds) {
+        int combinedBits = 0;
+        for (int i = 0; i < count; i++) {
+            groupIds[i] = cellGroups[cells[rows[i]]];
+            combinedBits |= groupIds[i];
+        }
+        return combinedBits;
+    }
+
+    private int loadGroups(int count, int[] groupIds) {
+        int combinedBits = 0;
+        for (int i = 0; i < count; i++) {
+            groupIds[i] = cellGroups[cells[i]];
+            combinedBits |= groupIds[i];
+        }
+        return combinedBits;
+    }
+
+    private void addKey(int key, ColumnVector column, int count) {
+        DenseKernels.Dimension dimension = dimensions[key];
+        switch (column) {
+            case IntColumn(int[] values, long[] nulls) -> {
+                DenseKernels.addIntegers(values, count, dimension, cells);
+                removeNullTerms(column, nulls, count, dimension);
+            }
+            case LongColumn(long[] values, long[] nulls) -> {
+                DenseKernels.addLongs(values, count, dimension, cells);
+                removeNullTerms(column, nulls, count, dimension);
+            }
+            case DoubleColumn(double[] values) -> DenseKernels.addDoubles(values, count, dimension, cells);
+            case BooleanColumn(long[] values, long[] nulls) -> {
+                int[] terms = {dimension.computeTerm(0), dimension.computeTerm(1)};
+                for (int i = 0; i < count; i++) {
+                    cells[i] += terms[(int) (values[i >>> 6] >>> i) & 1];
+                }
+                removeNullTerms(column, nulls, count, dimension);
+            }
+            case BytesColumn(int[] codes, BytesDictionary dictionary)
+            when dictionary.size() <= MAXIMUM_DICTIONARY_SIZE ->
+                DenseKernels.addCodes(codes, count, translateCodes(key, dictionary), dictionary.size() + 1, cells);
+            case BytesColumn _, FloatColumn _, DecimalColumn _ -> {
+                for (int i = 0; i < count; i++) {
+                    cells[i] += DenseKernels.OUT_OF_RANGE;
+                }
+            }
+        }
+    }
+
+    /** Subtracts the terms that the kernels computed from the arbitrary values of NULL rows. */
+    private void removeNullTerms(
+            ColumnVector column, long @Nullable [] nulls, int count, DenseKernels.Dimension dimension) {
+        for (int word = 0; nulls != null && word < Bitmaps.getWordCount(count); word++) {
+            for (long bits = nulls[word]; bits != 0; bits &= bits - 1) {
+                int i = (word << 6) + Long.numberOfTrailingZeros(bits);
+                if (i < count) {
+                    cells[i] -= dimension.computeTerm((long) getNumber(column, i));
+                }
+            }
+        }
+    }
+
+    /** A string that is interned later stays out of range until the cache is replaced. */
+    private int[] translateCodes(int key, BytesDictionary dictionary) {
+        if (translatedDictionaries[key] != dictionary) {
+            int[] terms = new int[dictionary.size() + 1 + DenseKernels.getPadding()];
+            for (int code = 0; code < dictionary.size(); code++) {
+                int id = interners[key].findId(dictionary, code);
+                terms[code + 1] = id < 0 ? DenseKernels.OUT_OF_RANGE : dimensions[key].computeTerm(id);
+            }
+            translatedDictionaries[key] = dictionary;
+            codeTerms[key] = terms;
+        }
+        return codeTerms[key];
+    }
+
+    /** Returns the number that indexes a value's dimension, or NaN if the type has none. */
+    private static double getNumber(ColumnVector column, int row) {
+        return switch (column) {
+            case IntColumn integers -> integers.values()[row];
+            case LongColumn longs -> (double) longs.values()[row];
+            case DoubleColumn doubles -> doubles.values()[row];
+            case BooleanColumn booleans -> booleans.isTrue(row) ? 1 : 0;
+            case BytesColumn strings ->
+                strings.dictionary().size() <= MAXIMUM_DICTIONARY_SIZE ? strings.codes()[row] : Double.NaN;
+            case FloatColumn _, DecimalColumn _ -> Double.NaN;
+        };
+    }
+
+    private static int findMaximum(int[] values, int count) {
+        int maximum = 0;
+        for (int i = 0; i < count; i++) {
+            maximum = Math.max(maximum, values[i]);
+        }
+        return maximum;
+    }
+}
