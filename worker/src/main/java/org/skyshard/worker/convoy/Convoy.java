@@ -16,10 +16,15 @@ import org.skyshard.executor.SharedScan;
  */
 final class Convoy {
     /** A task is an outlier if it costs this multiple of the median task, and this share of all tasks together. */
-    private static final double OUTLIER_COST_RATIO = 8;
+    private static final double OUTLIER_COST_RATIO = 12;
 
-    private static final double OUTLIER_COST_SHARE = 0.25;
-    private static final long OUTLIER_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final double OUTLIER_COST_SHARE = 0.4;
+    private static final long OUTLIER_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+    /** A new convoy reads nothing more while tasks keep arriving at shorter intervals than this, up to a maximum. */
+    private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MINIMUM_GATHERED_TASK_COUNT = 3;
     /** A shorter backlog finishes before another worker could attach to it. */
     private static final long MINIMUM_YIELD_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -38,6 +43,7 @@ final class Convoy {
     /** Element i belongs to scan thread i. */
     final @Nullable SharedScan[] sharedScans;
 
+    boolean gathering;
     int loadingVisitCount;
     int openVisitCount;
     long openByteCount;
@@ -47,10 +53,28 @@ final class Convoy {
     private int nextChunk;
     private long finishNanos = System.nanoTime();
     private double nanosPerVisit;
+    private final long creationNanos = System.nanoTime();
+    private long arrivalNanos;
 
     Convoy(Key key, int threadCount) {
         this.key = key;
         this.sharedScans = new SharedScan[threadCount];
+    }
+
+    void addTask(ScanTask task) {
+        tasks.add(task);
+        arrivalNanos = System.nanoTime();
+    }
+
+    /**
+     * Returns how long to wait for more of a burst of tasks; not positive if reading should go on. Every chunk that is
+     * read before the last of them attaches has to be read again. A lone scan never waits.
+     */
+    long getGatheringNanos() {
+        return tasks.size() < MINIMUM_GATHERED_TASK_COUNT
+                ? 0
+                : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS)
+                        - System.nanoTime();
     }
 
     /** Advances the elevator to the next chunk that a task needs. Requires a task. */

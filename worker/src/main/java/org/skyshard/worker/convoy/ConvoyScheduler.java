@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -95,7 +96,7 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private void joinConvoy(ScanTask task, Convoy.Key key) {
         Convoy convoy = convoys.computeIfAbsent(key, _ -> new Convoy(key, settings.threadCount()));
-        convoy.tasks.add(task);
+        convoy.addTask(task);
         task.convoy = convoy;
         beginVisits(convoy);
     }
@@ -125,6 +126,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private void beginVisits(Convoy convoy) {
+        long gatheringNanos = convoy.getGatheringNanos();
+        if (gatheringNanos > 0) {
+            resumeAfterGathering(convoy, gatheringNanos);
+            return;
+        }
         while (!convoy.tasks.isEmpty() && hasReadAheadCapacity(convoy)) {
             ChunkVisit visit = convoy.beginVisit();
             for (OpenPartial rider : visit.riders) {
@@ -133,6 +139,19 @@ public final class ConvoyScheduler implements AutoCloseable {
                 }
             }
             backgroundThreads.execute(() -> loadChunk(visit));
+        }
+    }
+
+    private void resumeAfterGathering(Convoy convoy, long delayNanos) {
+        if (!convoy.gathering) {
+            convoy.gathering = true;
+            backgroundThreads.execute(() -> {
+                LockSupport.parkNanos(delayNanos);
+                runLocked(() -> {
+                    convoy.gathering = false;
+                    beginVisits(convoy);
+                });
+            });
         }
     }
 
