@@ -15,6 +15,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.skyshard</groupId>
+      <artifactId>skyshard-planner</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
       <scope>test</scope>

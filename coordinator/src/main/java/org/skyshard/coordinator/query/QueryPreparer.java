@@ -19,6 +19,7 @@ import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 import org.skyshard.planner.PlannedQuery;
 import org.skyshard.planner.Planner;
+import org.skyshard.planner.PlannerOptions;
 import org.skyshard.planner.PlanningContext;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
@@ -29,11 +30,14 @@ public final class QueryPreparer {
     private record TapSchema(List<ReleaseStatus> releases, List<AttachedTable> tables) {}
 
     private final NodeRuntime runtime;
-    private final Planner planner = new Planner();
+    private final Planner planner;
     private volatile @Nullable TapSchema tapSchema;
 
     public QueryPreparer(NodeRuntime runtime) {
         this.runtime = runtime;
+        planner = new Planner(PlannerOptions.scaleTo(runtime.getConfiguration()
+                .settings()
+                .getBytes("planner.exchange_bytes", PlannerOptions.DEFAULT.gatherBytes())));
     }
 
     public void warmUp() {

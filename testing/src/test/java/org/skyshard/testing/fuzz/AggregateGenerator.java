@@ -38,7 +38,10 @@ final class AggregateGenerator {
     }
 
     Term generateAggregate(Choices choices, Scope scope) {
-        return generator.subqueries.runWithoutSubqueries(() -> generateCall(choices.fork(), scope, ""));
+        Choices call = choices.fork();
+        return call.pickChance(15)
+                ? generateCall(call, scope, "")
+                : generator.subqueries.runWithoutSubqueries(() -> generateCall(call, scope, ""));
     }
 
     Term generateWindow(Choices choices, Scope scope) {
@@ -187,7 +190,13 @@ final class AggregateGenerator {
                 ? " OVER ("
                 : " OVER (PARTITION BY " + QueryGenerator.joinTerms(partitionKeys) + " ";
         Term orderKey = expressions.generateKey(choices, scope, 1);
-        String ordered = over + "ORDER BY " + orderKey + generateDirection(choices);
+        List<Scope.Position> positions = scope.findPositions();
+        if (positions.size() > 1 && !scope.uniqueKey().isEmpty() && choices.pickChance(40)) {
+            return generateNearestMatch(choices, scope, positions);
+        }
+        // The reference adds a frame's offsets in the key's own type, where SMALLINT overflows.
+        String ordered = over + "ORDER BY " + orderKey + (orderKey.kind() == Kind.INTEGER ? "{@::DECIMAL(38,0)}" : "")
+                + generateDirection(choices);
         String totallyOrdered = ordered
                 + scope.uniqueKey().stream()
                         .map(key -> ", " + key + generateDirection(choices))
@@ -198,24 +207,15 @@ final class AggregateGenerator {
         int alternative = choices.pickIndex(scope.uniqueKey().isEmpty() ? 7 : 14);
         return switch (scope.rowCount() > 20_000 ? alternative % 4 : alternative) {
             case 0, 1 -> generateCall(choices, scope, over + ")");
-            case 2 ->
-                new Term(
-                        Kind.INTEGER,
-                        choices.pickText("RANK()", "DENSE_RANK()") + ordered + ")",
-                        ROW_COUNT_BOUND,
-                        true);
+            case 2 -> createRank(choices.pickText("RANK()", "DENSE_RANK()") + ordered + ")");
             case 3 -> generateCall(choices, scope, ordered + ")");
             case 4 ->
                 new Term(Kind.DOUBLE, choices.pickText("PERCENT_RANK()", "CUME_DIST()") + ordered + ")", 1, false);
             case 5 -> generateCall(choices, scope, ordered + generateFrame(choices, "RANGE", hasOffsets));
             case 6 -> generateCall(choices, scope, ordered + generateFrame(choices, "GROUPS", true));
             case 7, 8 ->
-                new Term(
-                        Kind.INTEGER,
-                        choices.pickText("ROW_NUMBER()", "ROW_NUMBER()", "NTILE(3)", "NTILE(50)") + totallyOrdered
-                                + ")",
-                        ROW_COUNT_BOUND,
-                        true);
+                createRank(choices.pickText("ROW_NUMBER()", "ROW_NUMBER()", "NTILE(3)", "NTILE(50)") + totallyOrdered
+                        + ")");
             case 9 ->
                 value.withSql(choices.pickText("LAG(", "LEAD(") + value + choices.pickText("", ", 2", ", 0") + ")"
                         + totallyOrdered + ")");
@@ -234,6 +234,21 @@ final class AggregateGenerator {
                         + generateFrame(choices, "ROWS", true));
             default -> generateCall(choices, scope, totallyOrdered + generateFrame(choices, "ROWS", true));
         };
+    }
+
+    /** Numbers the rows of a partition by the distance between two of their positions, rounded to make it exact. */
+    private Term generateNearestMatch(Choices choices, Scope scope, List<Scope.Position> positions) {
+        String distance = "{DISTANCE@ref_distance}(" + positions.getFirst() + ", " + positions.getLast() + ")";
+        return createRank("ROW_NUMBER() OVER (PARTITION BY " + choices.pickElement(scope.uniqueKey())
+                + " ORDER BY FLOOR(1000000 * LEAST(" + distance + ", 5) + "
+                + DualSql.createLiteral(choices.pickFraction()) + ")"
+                + scope.uniqueKey().stream()
+                        .map(key -> ", " + key + "{@ NULLS LAST}")
+                        .collect(Collectors.joining()) + ")");
+    }
+
+    private static Term createRank(String sql) {
+        return new Term(Kind.INTEGER, sql, ROW_COUNT_BOUND, true, FuzzCatalog.RANK_DOMAIN, "");
     }
 
     private static String generateFrame(Choices choices, String unit, boolean hasOffsets) {

@@ -1,30 +1,86 @@
 package org.skyshard.testing.fuzz;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cli.cluster.ClusterLayout;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.testing.ProcessCluster;
 
-/** A catalog loaded into a running cluster with {@code skyshard release load}, and queried through TAP. */
+/** A cluster of real processes that is loaded with {@code skyshard release load} and queried through TAP. */
 final class ClusterEngine implements FuzzEngine {
-    private final TapClient client;
+    private static final int RESTART_INTERVAL_SECONDS = 3;
 
-    /** Writes the catalog's files to the directory, and publishes them as the current release. */
-    ClusterEngine(
-            String url,
-            Path directory,
-            String release,
-            FuzzCatalog catalog,
-            ReferenceDatabase reference,
-            int chunkBytes)
+    private final Path directory;
+    private final ProcessCluster cluster;
+    private final TapClient client;
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private final FutureTask<Integer> restarts = new FutureTask<>(this::restartWorkersInTurn);
+    private boolean restarting;
+    private int releaseCount;
+
+    /** A cluster for a long run uses the optimizing compiler, which a short one cannot amortize. */
+    ClusterEngine(Path directory, ClusterShape shape, boolean longRunning) throws IOException {
+        this.directory = directory;
+        Map<String, String> settings = Map.of(
+                "planner.exchange_bytes",
+                String.valueOf(shape.exchangeBytes()),
+                "query.scan_memory",
+                String.valueOf(shape.scanMemoryBytes()));
+        cluster = new ProcessCluster(
+                directory.resolve("cluster"),
+                new ClusterLayout(
+                        ClusterLayout.FORMAT_VERSION,
+                        MemberAddress.allocateLocalAddresses(1),
+                        1,
+                        shape.workerCount(),
+                        Ports.findFreeRange(1),
+                        2,
+                        512L << 20,
+                        1L << 30,
+                        settings,
+                        longRunning ? List.of() : List.of("-XX:TieredStopAtLevel=1")));
+        client = new TapClient(cluster.getUrl(0));
+    }
+
+    /** Returns a factory that starts a cluster of another shape for each round, in subdirectories. */
+    static Factory createFactory(Path directory, boolean longRunning) {
+        return (catalog, reference, seed) -> {
+            ClusterShape shape = ClusterShape.pick(seed, catalog);
+            System.out.println("seed " + seed + ": " + shape);
+            ClusterEngine engine =
+                    new ClusterEngine(Files.createTempDirectory(directory, "seed" + seed + "-"), shape, longRunning);
+            try {
+                engine.loadCatalog(catalog, reference, shape.chunkBytes());
+            } catch (Exception failure) {
+                engine.close();
+                throw failure;
+            }
+            if (shape.restartsWorkers()) {
+                engine.restarting = true;
+                Thread.ofPlatform().name("worker restarts").start(engine.restarts);
+            }
+            return engine;
+        };
+    }
+
+    /** Publishes the catalog as a new current release. */
+    void loadCatalog(FuzzCatalog catalog, ReferenceDatabase reference, int chunkBytes)
             throws IOException, SQLException {
         StringBuilder manifest = new StringBuilder(
-                "release: " + release + "\noverlap_arcsec: " + catalog.getOverlapArcsec() + "\ntables:\n");
+                "release: dr" + ++releaseCount + "\noverlap_arcsec: " + catalog.getOverlapArcsec() + "\ntables:\n");
         for (FuzzCatalog.Table table : catalog.getTables()) {
             reference.exportTable(table, directory.resolve(table.name() + ".parquet"));
             String role = switch (table.kind()) {
@@ -44,36 +100,47 @@ final class ClusterEngine implements FuzzEngine {
                         "load",
                         manifestFile.toString(),
                         "--url",
-                        url,
+                        cluster.getUrl(0),
                         "--chunk-size",
                         String.valueOf(chunkBytes),
                         "--publish")
                 .getSuccessfulOutput();
-        client = new TapClient(url);
     }
 
-    /** Returns a factory whose chunk sizes give from one to several hundred chunks. */
-    static Factory createFactory(String url, Path directory) {
-        return (catalog, reference, seed) -> {
-            int chunkBytes = catalog.getTables().getFirst().rows().size()
-                    * List.of(40, 10, 150, 40, 2000).get(Math.floorMod(seed, 5));
-            return new ClusterEngine(
-                    url,
-                    directory,
-                    "fuzz_" + UUID.randomUUID().toString().substring(0, 8),
-                    catalog,
-                    reference,
-                    Math.max(chunkBytes, 1024));
-        };
+    ProcessCluster getCluster() {
+        return cluster;
     }
 
     @Override
     public List<? extends List<?>> executeQuery(String sql) {
-        return client.fetchRows(sql);
+        String uploadSql = FuzzCatalog.referToUploadedTargets(sql);
+        if (uploadSql.equals(sql) || sql.hashCode() % 2 == 0) {
+            return client.fetchRows(sql);
+        }
+        return client.executeQuery(
+                        new TapQuery(uploadSql, "csv").withUpload("target", directory.resolve("target.parquet")))
+                .readCsvRows();
     }
 
     @Override
     public void close() {
-        client.close();
+        closing.countDown();
+        try (cluster;
+                client) {
+            if (restarting) {
+                System.out.println("workers killed and restarted: " + Futures.getUnchecked(restarts));
+            }
+        }
+    }
+
+    private int restartWorkersInTurn() throws IOException, InterruptedException {
+        List<String> workers = cluster.listNodeIds(NodeRole.WORKER);
+        int restartCount = 0;
+        while (!closing.await(RESTART_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
+            String worker = workers.get(restartCount++ % workers.size());
+            cluster.killNodes(worker);
+            cluster.restartNodes(worker);
+        }
+        return restartCount;
     }
 }

@@ -26,6 +26,8 @@ import org.skyshard.common.sky.SkyPosition;
  */
 public final class FuzzCatalog {
     public static final int HEALPIX_ORDER = 12;
+    /** The domain of ranks and row numbers, which no table stores. */
+    static final String RANK_DOMAIN = "rank";
 
     /** Values are Boolean, Integer, Long, Float, Double, String or LocalDateTime. The first column is unique. */
     public record Table(String name, TableKind kind, List<ColumnSchema> columns, List<List<Object>> rows) {
@@ -70,6 +72,7 @@ public final class FuzzCatalog {
         random = new Random(new SplittableRandom(seed).nextLong());
         overlapArcsec = List.of(5.0, 60.0, 60.0, 600.0).get(random.nextInt(4));
         defineColumns();
+        valuesByColumn.put(RANK_DOMAIN, List.of(1, 2, 3));
         Table objects = addTable(
                 "object",
                 TableKind.PARTITIONED,
@@ -122,6 +125,11 @@ public final class FuzzCatalog {
 
     List<SkyPosition> getPositions() {
         return positions;
+    }
+
+    /** Rewrites a generated query to read the table {@code target} from an upload. */
+    static String referToUploadedTargets(String sql) {
+        return sql.replace(" target ", " TAP_UPLOAD.target ");
     }
 
     /** Returns the position at a distance and bearing from another. */

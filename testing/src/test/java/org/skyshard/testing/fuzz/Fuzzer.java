@@ -1,5 +1,7 @@
 package org.skyshard.testing.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Throwables;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -17,12 +19,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
 final class Fuzzer {
     private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150);
     private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
+    private static final int MAXIMUM_ROW_COUNT = 100_000;
     private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
 
     enum Outcome {
@@ -31,8 +36,10 @@ final class Fuzzer {
         PASSED_EMPTY,
         /** DuckDB's answer changes with its optimizer off, to one that equals the engine's. */
         PASSED_WITHOUT_REFERENCE_OPTIMIZER,
-        /** The reference rejected the query or timed out; the engine answered, and the answer is unchecked. */
-        REFERENCE_FAILED,
+        /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
+        SKIPPED,
+        /** The engine named its memory limit, which some rounds set to about 100 kB. */
+        MEMORY_LIMIT_EXCEEDED,
         WRONG_ANSWER,
         ENGINE_FAILED
     }
@@ -62,8 +69,8 @@ final class Fuzzer {
         this.log = log;
     }
 
-    /** Returns the number of queries with each outcome that occurred. */
-    Map<Outcome, Integer> runRounds() throws Exception {
+    /** Runs all rounds, and fails on a wrong answer, a refusal, or too few answers that the reference could check. */
+    void verifyRounds() throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
             FuzzCatalog catalog = new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
@@ -76,7 +83,10 @@ final class Fuzzer {
             log.println("after seed " + seed + ": " + counts);
         }
         signatureCounts.forEach((signature, count) -> log.println(count + " x " + signature));
-        return counts;
+        assertThat(counts)
+                .as("outcomes; the output has the minimized queries")
+                .doesNotContainKeys(Outcome.WRONG_ANSWER, Outcome.ENGINE_FAILED);
+        assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() / 2);
     }
 
     private final class Round {
@@ -110,7 +120,9 @@ final class Fuzzer {
             }
         }
 
-        private void runQuery(int index) {
+        private void runQuery(int firstIndex) {
+            // An empty answer proves little, so most queries that have one are replaced.
+            int index = isAnswerEmpty(firstIndex) ? firstIndex + options.queriesPerRound() : firstIndex;
             GeneratedQuery query = generateQuery(index, Set.of(), new ArrayList<>());
             Verdict verdict = checkQuery(query);
             counts.merge(verdict.outcome(), 1, Integer::sum);
@@ -125,6 +137,17 @@ final class Fuzzer {
                 boolean isEngineFault =
                         verdict.outcome() == Outcome.WRONG_ANSWER || verdict.outcome() == Outcome.ENGINE_FAILED;
                 reportFailure(index, query, verdict, isEngineFault ? MAXIMUM_MINIMIZATION_STEPS : 0);
+            }
+        }
+
+        private boolean isAnswerEmpty(int index) {
+            try {
+                return reference
+                        .executeQuery(generateQuery(index, Set.of(), new ArrayList<>())
+                                        .referenceSql() + " LIMIT 1")
+                        .isEmpty();
+            } catch (SQLException _) {
+                return true;
             }
         }
 
@@ -162,38 +185,55 @@ final class Fuzzer {
         }
 
         private Verdict checkQuery(GeneratedQuery query) {
+            List<List<Object>> expected;
+            try {
+                expected = executeReference(reference, query);
+            } catch (SQLException failure) {
+                return new Verdict(
+                        Outcome.SKIPPED,
+                        failure.getMessage().lines().findFirst().orElse(""));
+            }
             List<? extends List<?>> actual;
             try {
                 actual = engine.executeQuery(query.sql());
             } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-                Throwable cause = Throwables.getRootCause(failure);
+                boolean namesLimit = failure instanceof SkyshardException refusal
+                        && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED
+                        && refusal.getMessage().contains("memory limit");
+                List<StackTraceElement> frames = Arrays.stream(
+                                Throwables.getRootCause(failure).getStackTrace())
+                        .limit(3)
+                        .toList();
                 return new Verdict(
-                        Outcome.ENGINE_FAILED,
-                        failure + "\n  at "
-                                + Arrays.stream(cause.getStackTrace()).limit(3).toList());
+                        namesLimit ? Outcome.MEMORY_LIMIT_EXCEEDED : Outcome.ENGINE_FAILED,
+                        failure + "\n  at " + frames);
             }
             ResultComparator comparator = new ResultComparator(query);
-            Optional<String> difference;
-            try {
-                difference = comparator.findDifference(actual, reference.executeQuery(query.referenceSql()));
-            } catch (SQLException failure) {
-                return new Verdict(Outcome.REFERENCE_FAILED, failure.getMessage());
-            }
+            Optional<String> difference = comparator.findDifference(actual, expected);
             if (difference.isEmpty()) {
                 return new Verdict(actual.isEmpty() ? Outcome.PASSED_EMPTY : Outcome.PASSED, "");
             }
             try {
-                if (secondReference != reference
-                        && comparator
-                                .findDifference(actual, secondReference.executeQuery(query.referenceSql()))
-                                .isEmpty()) {
-                    return new Verdict(Outcome.PASSED_WITHOUT_REFERENCE_OPTIMIZER, difference.get());
-                }
+                boolean confirmed = secondReference == reference
+                        || comparator
+                                .findDifference(actual, executeReference(secondReference, query))
+                                .isPresent();
+                return new Verdict(
+                        confirmed ? Outcome.WRONG_ANSWER : Outcome.PASSED_WITHOUT_REFERENCE_OPTIMIZER,
+                        difference.get());
             } catch (SQLException failure) {
                 return new Verdict(
                         Outcome.WRONG_ANSWER, difference.get() + "; no second opinion: " + failure.getMessage());
             }
-            return new Verdict(Outcome.WRONG_ANSWER, difference.get());
+        }
+
+        private static List<List<Object>> executeReference(ReferenceDatabase database, GeneratedQuery query)
+                throws SQLException {
+            List<List<Object>> rows = database.executeQuery(query.referenceSql() + " LIMIT " + (MAXIMUM_ROW_COUNT + 1));
+            if (rows.size() > MAXIMUM_ROW_COUNT) {
+                throw new SQLException("the result has more than " + MAXIMUM_ROW_COUNT + " rows");
+            }
+            return rows;
         }
     }
 }

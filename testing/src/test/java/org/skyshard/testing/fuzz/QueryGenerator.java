@@ -142,16 +142,24 @@ final class QueryGenerator {
         Choices choices = parent.fork();
         RelationGenerator.Source source = relations.generateFrom(choices, depth);
         Choices filter = choices.fork();
-        String clauses = " FROM " + source.sql()
-                + (filter.pickChance(60)
-                        ? " WHERE " + predicates.generate(filter, source.scope(), filter.pickIndex(3))
-                        : "");
+        StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
+        source = relations.generateCommaJoin(choices, source, where);
+        Scope scope = source.scope();
+        if (filter.pickChance(55)) {
+            where.add(predicates.generate(filter, scope, filter.pickIndex(3)));
+        }
+        for (Term rank : scope.findTerms(term -> term.domain().equals(FuzzCatalog.RANK_DOMAIN))) {
+            if (filter.pickChance(60)) {
+                where.add(rank + filter.pickText(" = 1", " <= 2", " < 4"));
+            }
+        }
+        String clauses = " FROM " + source.sql() + where;
         Select select = choices.pickChance(nested ? 30 : 45)
-                ? generateGrouping(choices.fork(), source.scope(), clauses)
-                : new Select(source.scope(), generateColumns(choices.fork(), source.scope(), nested), false, clauses);
+                ? generateGrouping(choices.fork(), scope, clauses)
+                : new Select(scope, generateColumns(choices.fork(), scope, nested), false, clauses);
         List<Term> outputs = new ArrayList<>(select.outputs());
         Choices windows = choices.fork();
-        for (int percent = 16; outputs.size() < 12 && windows.pickChance(percent); percent = 35) {
+        for (int percent = nested ? 25 : 16; outputs.size() < 12 && windows.pickChance(percent); percent = 35) {
             outputs.add(aggregates.generateWindow(windows, select.scope()));
         }
         boolean distinct = outputs.stream().allMatch(Term::exact) && choices.pickChance(12);

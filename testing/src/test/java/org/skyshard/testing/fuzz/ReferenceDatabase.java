@@ -51,7 +51,7 @@ public final class ReferenceDatabase implements AutoCloseable {
                     + cos(radians(b)) * sin(radians(d)) * cos(radians(f)) * sin(radians(a - e))
                     + cos(radians(b)) * cos(radians(d)) * sin(radians(f)) * sin(radians(c - a))"""));
 
-    private static final int TIMEOUT_SECONDS = 10;
+    private static final int TIMEOUT_SECONDS = 5;
 
     private final ConnectionFactory connectionFactory;
     private final Connection owner;
@@ -68,8 +68,8 @@ public final class ReferenceDatabase implements AutoCloseable {
 
     /** Without its optimizer DuckDB is much slower, and a second opinion on its own rewrites. */
     public static ReferenceDatabase openDuckDb(FuzzCatalog catalog, boolean optimizing) throws SQLException {
-        DuckDBConnection connection =
-                DriverManager.getConnection("jdbc:duckdb:").unwrap(DuckDBConnection.class);
+        DuckDBConnection connection = DriverManager.getConnection("jdbc:duckdb:;disable_database_invalidation=true")
+                .unwrap(DuckDBConnection.class);
         ReferenceDatabase database = new ReferenceDatabase(connection, () -> {
             Connection duplicate = connection.duplicate();
             executeStatement(duplicate, optimizing ? "PRAGMA enable_optimizer" : "PRAGMA disable_optimizer");

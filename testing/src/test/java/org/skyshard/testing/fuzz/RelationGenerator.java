@@ -78,6 +78,26 @@ final class RelationGenerator {
         return source;
     }
 
+    /** Sometimes appends a comma and another item, and adds their join condition to {@code where}. */
+    Source generateCommaJoin(Choices parent, Source left, StringJoiner where) {
+        Choices choices = parent.fork();
+        if (!choices.pickChance(8)) {
+            return left;
+        }
+        Source right = generateItem(choices, 0);
+        JoinCondition condition = generateCondition(choices, left.scope(), right.scope());
+        if (condition == null) {
+            return left;
+        }
+        where.add(condition.sql());
+        return new Source(
+                left.sql() + ", " + right.sql(),
+                left.scope()
+                        .combine(
+                                right.scope(),
+                                Math.max(condition.rowCount(), left.scope().rowCount())));
+    }
+
     Source generateItem(Choices parent, int depth) {
         Choices choices = parent.fork();
         int alternative = choices.pickIndex(20);
@@ -91,7 +111,7 @@ final class RelationGenerator {
             return generateValues(choices);
         }
         FuzzCatalog.Table table =
-                generator.catalog.getTables().get(choices.pickElement(List.of(0, 0, 0, 0, 1, 1, 1, 2, 3, 4, 5)));
+                generator.catalog.getTables().get(choices.pickElement(List.of(0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5)));
         String alias = generator.createAlias();
         List<Term> terms = table.columns().stream()
                 .map(column -> createColumnTerm(column, alias))
@@ -192,7 +212,11 @@ final class RelationGenerator {
             // A NULL key of an unmatched left row and one of an unmatched right row would tie.
             scope = new Scope(scope.terms(), List.of(), scope.rowCount(), true);
         }
-        return new Source(left.sql() + type + right.sql() + " ON " + condition.sql(), scope);
+        // The reference has no subqueries over both inputs of an outer join, so these refer to the right input only.
+        String subquery = generator.subqueries.isAllowed() && choices.pickChance(5)
+                ? " AND " + generator.subqueries.generatePredicate(choices.fork(), right.scope())
+                : "";
+        return new Source(left.sql() + type + right.sql() + " ON " + condition.sql() + subquery, scope);
     }
 
     private Source generateValues(Choices choices) {

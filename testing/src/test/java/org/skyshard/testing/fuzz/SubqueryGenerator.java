@@ -67,7 +67,9 @@ final class SubqueryGenerator {
     private Body generateBody(Choices parent, Scope outer, int correlatedPercent) {
         Choices choices = parent.fork();
         remainingCount--;
-        RelationGenerator.Source source = generator.relations.generateItem(choices, choices.pickChance(25) ? 1 : 0);
+        RelationGenerator.Source source = choices.pickChance(15) && outer.rowCount() < 1000
+                ? generator.relations.generateFrom(choices, 0)
+                : generator.relations.generateItem(choices, choices.pickChance(25) ? 1 : 0);
         Scope inner = source.scope();
         List<String> conditions = new ArrayList<>();
         if (outer.correlatable() && choices.pickChance(correlatedPercent)) {

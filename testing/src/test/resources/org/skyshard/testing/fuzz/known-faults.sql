@@ -64,3 +64,34 @@ SELECT COUNT(*) FROM object a JOIN object b ON {DISTANCE@ref_distance}(a.ra, a.d
 -- fault: an error raised for a row that the query excludes
 SELECT COUNT(object_id * (flags / 1073741824 * 1000 + 1)) FROM object WHERE ABS(flags{@::BIGINT}) < 64
 SELECT SUM(CASE WHEN ABS(flags{@::BIGINT}) < 64 THEN CAST(flags AS SMALLINT) END) FROM object
+-- fault: valid SQL refused, in spellings that the fuzzer does not generate
+SELECT object_id, band FROM object JOIN detection USING (object_id) WHERE is_primary
+SELECT object_id, COUNT(*) FROM spectrum FULL JOIN source USING (object_id) GROUP BY object_id
+SELECT COUNT(*), COUNT(visit_id) FROM spectrum NATURAL LEFT JOIN (SELECT visit_id, band FROM visit) AS v
+SELECT s.*, o.flux FROM spectrum s, object o WHERE s.object_id = o.object_id AND s.ratio < 100
+SELECT tract FROM object GROUP BY tract ORDER BY SUM(flags) DESC, tract NULLS LAST LIMIT 5;ordered
+SELECT detection_id, SUM(flux) OVER w, COUNT(*) OVER (w ROWS 2 PRECEDING) FROM detection WINDOW w AS (PARTITION BY object_id ORDER BY mjd, detection_id)
+SELECT detection_id, LAST_VALUE(flux{) IGNORE NULLS@ IGNORE NULLS)} OVER (PARTITION BY object_id ORDER BY detection_id) FROM detection
+SELECT object_id FROM object ORDER BY object_id OFFSET 3 ROWS FETCH FIRST 4 ROWS ONLY;ordered
+(SELECT object_id FROM object ORDER BY 1 LIMIT 3) UNION (SELECT source_id FROM source ORDER BY 1 DESC LIMIT 3) ORDER BY 1;ordered
+SELECT COUNT(*) FROM detection WHERE (object_id, visit_id) IN (SELECT object_id, visit_id FROM spectrum)
+SELECT COUNT(*) FROM detection WHERE (band, detector) IN (('g', 1), ('r', 2))
+SELECT COUNT(*) FROM object WHERE (tract, flags) > (30, 0) AND tract IS NOT NULL
+SELECT o.object_id, d.detection_id FROM object o, LATERAL (SELECT detection_id FROM detection WHERE object_id = o.object_id ORDER BY mjd, detection_id LIMIT 2) d
+SELECT t.target_id, n.object_id FROM target t LEFT JOIN LATERAL (SELECT object_id FROM object o WHERE {DISTANCE@ref_distance}(t.ra, t.dec, o.ra, o.dec) < 0.01 ORDER BY object_id LIMIT 1) n ON TRUE
+SELECT band, (SELECT COUNT(*) FROM visit v WHERE v.band = d.band) FROM detection d GROUP BY band
+SELECT band FROM detection d GROUP BY band HAVING COUNT(*) > 60 * (SELECT COUNT(*) FROM visit v WHERE v.band = d.band)
+SELECT band FROM detection d GROUP BY band HAVING EXISTS (SELECT 1 FROM visit v WHERE v.band = d.band AND v.visit_id * 8 > COUNT(d.flux))
+SELECT object_id, (SELECT flux FROM object p WHERE p.object_id = s.object_id) FROM source s
+SELECT COUNT(*) FROM object o WHERE EXISTS (SELECT band FROM detection d WHERE d.object_id = o.object_id INTERSECT SELECT band FROM source s WHERE s.object_id = o.object_id)
+SELECT object_id, (SELECT MAX(n) FROM (SELECT COUNT(*) AS n FROM detection d WHERE d.object_id = o.object_id GROUP BY band) AS b) FROM object o
+SELECT object_id, (SELECT SUM(d.flux - o.flux) FROM detection d WHERE d.object_id = o.object_id) FROM object o
+SELECT target_id, (SELECT COUNT(s.source_id) FROM visit v LEFT JOIN source s ON s.band = v.band AND s.tract = t.tract) FROM target t
+SELECT (SELECT COUNT(*) FROM visit) + 1, 'a' || 'b'
+WITH counts (id, n) AS (SELECT object_id, COUNT(*) FROM detection GROUP BY 1) SELECT a.n, COUNT(*) FROM counts a JOIN counts b ON a.n = b.n GROUP BY a.n
+SELECT band, flags, detector, COUNT(*) FROM detection GROUP BY band, ROLLUP (flags, detector)
+SELECT object_class, 100.0 * COUNT(*) / SUM(COUNT(*)) OVER () FROM object GROUP BY object_class
+SELECT detection_id, MEDIAN(flux) OVER (PARTITION BY object_id), COUNT(DISTINCT band) OVER (PARTITION BY object_id), COVAR_POP(flux, mjd) OVER (PARTITION BY band) FROM detection
+SELECT COUNT(*) FROM object o LEFT JOIN (detection d JOIN visit v ON v.visit_id = d.visit_id AND v.color > 0) ON d.object_id = o.object_id
+SELECT COUNT(*) FROM object WHERE name LIKE '%!%%' ESCAPE '!' OR TRIM(LEADING 'n' FROM name) = 'gc'
+SELECT COUNT(*) FROM object WHERE created > '1990-01-01' AND created < TIMESTAMP '2020-01-01 00:00:00'

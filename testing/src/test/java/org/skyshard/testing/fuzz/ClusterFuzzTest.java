@@ -1,0 +1,18 @@
+package org.skyshard.testing.fuzz;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run by default; {@link FuzzOptions} lists the system properties that lengthen it. */
+class ClusterFuzzTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void answersGeneratedQueriesLikeOneDatabase() throws Exception {
+        FuzzOptions options = FuzzOptions.readProperties(1, 200);
+        new Fuzzer(options, ClusterEngine.createFactory(directory, options.queriesPerRound() > 500), System.out)
+                .verifyRounds();
+    }
+}

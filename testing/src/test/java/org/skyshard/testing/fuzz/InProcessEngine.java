@@ -1,0 +1,63 @@
+package org.skyshard.testing.fuzz;
+
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.InMemoryRelease;
+import org.skyshard.planner.PlanRunner;
+import org.skyshard.planner.Planner;
+import org.skyshard.planner.PlannerOptions;
+
+/** The planner and executor without a cluster. Each query gets its own thresholds, slices, flushes and memory limit. */
+final class InProcessEngine implements FuzzEngine {
+    private static final List<Long> EXCHANGE_BYTES =
+            List.of(0L, 500L, 3000L, 20_000L, PlannerOptions.DEFAULT.gatherBytes());
+
+    private final InMemoryRelease release;
+    private final boolean uploadsTargets;
+
+    InProcessEngine(FuzzCatalog catalog, long seed) {
+        uploadsTargets = seed % 3 == 0;
+        List<InMemoryRelease.Table> tables =
+                catalog.getTables().stream().map(this::convertTable).toList();
+        release = new InMemoryRelease("dr1", tables, catalog.getOverlapArcsec() / 3600, Math.floorMod(seed, 5) / 2);
+    }
+
+    @Override
+    public List<? extends List<?>> executeQuery(String sql) {
+        SplittableRandom random = new SplittableRandom(sql.hashCode());
+        Planner planner =
+                new Planner(PlannerOptions.scaleTo(EXCHANGE_BYTES.get(random.nextInt(EXCHANGE_BYTES.size()))));
+        QueryPlan plan = planner.plan(
+                        uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql,
+                        release.createPlanningContext(1 + random.nextInt(3)))
+                .plan();
+        return PlanRunner.execute(release, plan, random.nextLong(), random.nextInt(5) == 0 ? 100_000 : 1 << 28);
+    }
+
+    private InMemoryRelease.Table convertTable(FuzzCatalog.Table table) {
+        boolean uploaded = uploadsTargets && table.name().equals("target");
+        TableSchema schema = new TableSchema(
+                uploaded ? "TAP_UPLOAD.target" : table.name(),
+                uploaded ? TableKind.ATTACHED : table.kind(),
+                "",
+                table.columns(),
+                table.getIdColumn(),
+                table.kind() == TableKind.REPLICATED ? TableSchema.NO_COLUMN : table.findColumn("ra"),
+                table.kind() == TableKind.REPLICATED ? TableSchema.NO_COLUMN : table.findColumn("dec"),
+                table.kind() == TableKind.CHILD ? "object" : "",
+                0,
+                List.of());
+        List<List<Object>> rows = table.rows().stream()
+                .map(row -> row.stream()
+                        .map(value -> value instanceof LocalDateTime
+                                ? ResultComparator.normalizeValue(value, Term.Kind.TIMESTAMP)
+                                : value)
+                        .toList())
+                .toList();
+        return new InMemoryRelease.Table(schema, rows);
+    }
+}
