@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.MemoryBudget;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -82,6 +83,21 @@ public final class ClusterAligner implements AutoCloseable {
             emitClusters(batch, findClusters(batch));
             buffer.clear();
         }
+    }
+
+    public int getBufferedRowCount() {
+        return buffer.getRowCount();
+    }
+
+    /** Passes on the buffered clusters but the last, whose rows it returns. */
+    public Batch removeLastCluster() {
+        Batch rows = buffer.build();
+        Segments clusters = findClusters(new PlainRowBatch(rows));
+        int start = clusters.offsets()[clusters.count() - 1];
+        buffer.appendRange(rows, 0, start);
+        finishInput();
+        memory.close();
+        return Batches.slice(rows, start, rows.rowCount() - start);
     }
 
     @Override

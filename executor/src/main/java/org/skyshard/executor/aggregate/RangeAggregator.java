@@ -2,6 +2,9 @@ package org.skyshard.executor.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
@@ -31,16 +34,38 @@ public final class RangeAggregator {
         return definition.aggregateSegments(call, batch, rows, segments);
     }
 
-    /** Returns one result for each position of {@code rows}, over the union of its disjoint ranges in the list. */
-    public ColumnVector aggregateRanges(RowBatch batch, int[] rows, List<Ranges> frames, ExecutionContext context) {
+    /** Returns true if the call's states have a bounded size, so that frames can be composed of them. */
+    public boolean isCombinable() {
+        return definition.isCombinable();
+    }
+
+    /**
+     * Returns one result for each position of {@code rows}, over the union of its disjoint ranges in the list.
+     *
+     * @param commonStates serialized states that belong to every frame of a combinable call
+     */
+    public ColumnVector aggregateRanges(
+            RowBatch batch, int[] rows, List<Ranges> frames, @Nullable Batch commonStates, ExecutionContext context) {
         int count = frames.getFirst().starts().length;
         if (!definition.isCombinable()) {
             return aggregateEachFrame(batch, rows, frames, context);
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
-        if (frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit) {
-            return aggregateAsRuns(batch, rows, frames.getFirst());
+        Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
+                ? accumulateAsRuns(batch, rows, frames.getFirst())
+                : accumulateByParts(batch, rows, frames);
+        for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
+            StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
+            for (int group = 0; group < count; group++) {
+                reader.seekRow(state);
+                accumulator.mergeState(group, reader);
+            }
         }
+        return accumulator.computeResults(call, Indexes.createSequence(0, count), count);
+    }
+
+    private Accumulator accumulateByParts(RowBatch batch, int[] rows, List<Ranges> frames) {
+        int count = frames.getFirst().starts().length;
         // Groups [0, count) are the results. Each list of ranges has one block of prefixes and one of suffixes.
         Accumulator accumulator = definition.createAccumulator(Math.multiplyExact(count, 1 + 2 * frames.size()));
         int firstGroup = count;
@@ -53,10 +78,10 @@ public final class RangeAggregator {
             combineRanges(accumulator, ranges, firstGroup, firstGroup + count);
             firstGroup += 2 * count;
         }
-        return accumulator.computeResults(call, Indexes.createSequence(0, count), count);
+        return accumulator;
     }
 
-    private ColumnVector aggregateAsRuns(RowBatch batch, int[] rows, Ranges ranges) {
+    private Accumulator accumulateAsRuns(RowBatch batch, int[] rows, Ranges ranges) {
         int count = ranges.starts().length;
         int[] ends = new int[count];
         for (int i = 0; i < count; i++) {
@@ -66,7 +91,7 @@ public final class RangeAggregator {
         Accumulator accumulator = definition.createAccumulator(count);
         Grouping grouping = Grouping.createFromRuns(count, ranges.starts(), ends, groups, count);
         definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
-        return accumulator.computeResults(call, groups, count);
+        return accumulator;
     }
 
     private static long computeMeanWidth(Ranges ranges) {

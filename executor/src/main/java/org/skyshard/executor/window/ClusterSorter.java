@@ -30,6 +30,6 @@ final class ClusterSorter {
 
     private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions) {
         int[] sorted = orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions);
-        return new OrderedRows(batch, orderKeys, sorted, partitions);
+        return new OrderedRows(batch, orderKeys, sorted, partitions, null);
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.window;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -46,11 +47,31 @@ final class Frames {
         return List.of(before, row, after);
     }
 
+    static boolean isUnbounded(WindowCall.Bound bound) {
+        return bound.getKind() == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
+                || bound.getKind() == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING;
+    }
+
+    /** Returns the positions at which each row's frame and excluded peers begin and end. */
+    static List<int[]> listBounds(WindowCall call, OrderedRows ordered, boolean includingUnbounded) {
+        List<int[]> bounds = new ArrayList<>();
+        for (int side = 0; side < 2; side++) {
+            WindowCall.Bound bound = side == 0 ? call.getStart() : call.getEnd();
+            if (includingUnbounded || !isUnbounded(bound)) {
+                bounds.add(computeBounds(call.getFrameUnit(), bound, side, ordered));
+            }
+            if (call.getExclusionValue() >= WindowCall.Exclusion.EXCLUDE_GROUP_VALUE) {
+                bounds.add(expandBounds(ordered.getPeerGroups(), side));
+            }
+        }
+        return bounds;
+    }
+
     /** {@code side} is 0 for the start of the frame, and 1 for its exclusive end. */
     private static int[] computeBounds(
             WindowCall.FrameUnit unit, WindowCall.Bound bound, int side, OrderedRows ordered) {
         WindowCall.Bound.Kind kind = bound.getKind();
-        if (kind == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING || kind == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING) {
+        if (isUnbounded(bound)) {
             return expandBounds(ordered.getPartitions(), kind == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING ? 0 : 1);
         }
         if (unit == WindowCall.FrameUnit.RANGE && kind != WindowCall.Bound.Kind.CURRENT_ROW) {
@@ -81,7 +102,7 @@ final class Frames {
     }
 
     /** Returns the start (side 0) or the end (side 1) of each position's segment. */
-    private static int[] expandBounds(Segments segments, int side) {
+    static int[] expandBounds(Segments segments, int side) {
         int[] bounds = segments.computeSegmentIndexes();
         for (int i = 0; i < bounds.length; i++) {
             bounds[i] = segments.offsets()[bounds[i] + side];

@@ -10,16 +10,26 @@ import org.skyshard.executor.aggregate.Segments;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.SortKey;
 
-/** The selected rows of a batch of whole partitions, in window order. A row's index in this order is its position. */
+/**
+ * The selected rows of a batch of whole partitions, or of an excerpt of one, in window order.
+ * A row's index in this order is its position.
+ */
 final class OrderedRows {
     private final RowBatch batch;
     private final List<SortKey> orderKeys;
     private final int[] rows;
     private final Segments partitions;
+    private final @Nullable PartitionExcerpt excerpt;
     private @Nullable Segments peerGroups;
     private int @Nullable [] positions;
 
-    OrderedRows(RowBatch batch, List<SortKey> orderKeys, int[] rows, Segments partitions) {
+    OrderedRows(
+            RowBatch batch,
+            List<SortKey> orderKeys,
+            int[] rows,
+            Segments partitions,
+            @Nullable PartitionExcerpt excerpt) {
+        this.excerpt = excerpt;
         this.batch = batch;
         this.orderKeys = orderKeys;
         this.rows = rows;
@@ -45,6 +55,12 @@ final class OrderedRows {
 
     Segments getPartitions() {
         return partitions;
+    }
+
+    /** Locates the rows of a partition that are in memory, which are usually all of them. */
+    PartitionExcerpt getExcerpt(int partition) {
+        int rowCount = partitions.offsets()[partition + 1] - partitions.offsets()[partition];
+        return excerpt == null ? new PartitionExcerpt(0, rowCount, 0, 0) : excerpt;
     }
 
     /** Returns the ranges of rows in one partition that tie on the order keys. */

@@ -19,8 +19,11 @@ final class RankFunctions {
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
             int start = offsets[partition];
             int size = offsets[partition + 1] - start;
+            long firstIndex = ordered.getExcerpt(partition).firstIndex();
+            long rowCount = ordered.getExcerpt(partition).partitionRowCount();
             for (int i = 0; i < size; i++) {
-                results[rows[start + i]] = tiled ? computeTile(i, size, call.getConstant()) : i + 1;
+                long index = firstIndex + i;
+                results[rows[start + i]] = tiled ? computeTile(index, rowCount, call.getConstant()) : index + 1;
             }
         }
         return new LongColumn(results, null);
@@ -28,32 +31,39 @@ final class RankFunctions {
 
     /** Evaluates RANK, DENSE_RANK, PERCENT_RANK or CUME_DIST, and returns a column indexed by batch row. */
     static ColumnVector computeRanks(WindowCall call, OrderedRows ordered) {
+        WindowCall.Kind kind = call.getKind();
+        boolean integral = kind == WindowCall.Kind.RANK || kind == WindowCall.Kind.DENSE_RANK;
         Segments peers = ordered.getPeerGroups();
+        int[] peerOffsets = peers.offsets();
         int[] partitionOffsets = ordered.getPartitions().offsets();
-        long[] ranks = new long[peers.count()];
-        double[] fractions = new double[peers.count()];
-        for (int group = 0, partition = 0, firstGroup = 0; group < peers.count(); group++) {
-            if (peers.offsets()[group] == partitionOffsets[partition + 1]) {
-                partition++;
-                firstGroup = group;
-            }
-            int start = partitionOffsets[partition];
-            double size = partitionOffsets[partition + 1] - start;
-            int precedingCount = peers.offsets()[group] - start;
-            switch (call.getKind()) {
-                case RANK -> ranks[group] = precedingCount + 1L;
-                case DENSE_RANK -> ranks[group] = group + 1L - firstGroup;
-                case PERCENT_RANK -> fractions[group] = precedingCount / Math.max(1, size - 1);
-                default -> fractions[group] = (peers.offsets()[group + 1] - start) / size;
+        long[] ranks = new long[integral ? peers.count() : 0];
+        double[] fractions = new double[integral ? 0 : peers.count()];
+        for (int partition = 0, group = 0; partition < ordered.getPartitions().count(); partition++) {
+            PartitionExcerpt excerpt = ordered.getExcerpt(partition);
+            long indexShift = excerpt.firstIndex() - partitionOffsets[partition];
+            double rowCount = (double) excerpt.partitionRowCount();
+            long peerStart = excerpt.firstPeerStart();
+            for (long denseRank = excerpt.firstPeerGroup() + 1;
+                    peerOffsets[group] < partitionOffsets[partition + 1];
+                    denseRank++) {
+                long peerEnd = peerOffsets[group + 1] + indexShift;
+                if (integral) {
+                    ranks[group] = kind == WindowCall.Kind.RANK ? peerStart + 1 : denseRank;
+                } else {
+                    fractions[group] = kind == WindowCall.Kind.CUME_DIST
+                            ? peerEnd / rowCount
+                            : peerStart / Math.max(1, rowCount - 1);
+                }
+                peerStart = peerEnd;
+                group++;
             }
         }
-        boolean integral = call.getKind() == WindowCall.Kind.RANK || call.getKind() == WindowCall.Kind.DENSE_RANK;
         return ordered.scatterValues(
                 integral ? new LongColumn(ranks, null) : new DoubleColumn(fractions), peers.computeSegmentIndexes());
     }
 
     /** Returns the tile, from 1, of the row at {@code index}. The first tiles have one row more than the others. */
-    static long computeTile(long index, long rowCount, long tileCount) {
+    private static long computeTile(long index, long rowCount, long tileCount) {
         long smallSize = rowCount / tileCount;
         long largeCount = rowCount % tileCount;
         long largeRowCount = largeCount * (smallSize + 1);

@@ -2,15 +2,19 @@ package org.skyshard.executor.window;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.aggregate.ClusterAligner;
+import org.skyshard.executor.aggregate.Clusters;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
+import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
@@ -18,6 +22,18 @@ import org.skyshard.plan.Window;
 
 /** A window over input in any order, which it sorts externally by the partition columns and the order keys. */
 final class SortingWindowOperator implements Operator {
+    /** Exceeds what the aligner buffers of small partitions. */
+    private static final int MINIMUM_ROW_LIMIT = 3 * Batch.TARGET_ROW_COUNT;
+
+    private static final int MAXIMUM_ROW_LIMIT = 1 << 17;
+    private static final int BLOCKS_PER_ROW_LIMIT = 12;
+
+    private final PlanNode node;
+    private final WindowEvaluator evaluator;
+    private final RowComparator partitionComparator;
+    /** The size from which a partition is evaluated from a spill file. */
+    private final int maximumRowCount;
+
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
     private final ExecutionContext context;
@@ -32,15 +48,16 @@ final class SortingWindowOperator implements Operator {
         for (int column : window.getPartitionColumnsList()) {
             keys.add(SortKey.newBuilder().setColumn(column).build());
         }
+        partitionComparator = new RowComparator(keys);
         keys.addAll(window.getOrderKeysList());
         sorter = new ExternalSorter(types, keys, context);
-        WindowEvaluator evaluator = new WindowEvaluator(node, context);
-        aligner = new ClusterAligner(
-                types, window.getPartitionColumnsList(), context.getMemory(), (batch, partitions) -> {
-                    int[] rows = batch.getSelection().getRows();
-                    downstream.consume(evaluator.appendCalls(
-                            new OrderedRows(batch, window.getOrderKeysList(), rows, partitions.segments())));
-                });
+        this.node = node;
+        evaluator = new WindowEvaluator(node, context);
+        aligner =
+                new ClusterAligner(types, window.getPartitionColumnsList(), context.getMemory(), this::emitPartitions);
+        long bytesPerRow = evaluator.getWorkingBytesPerRow() + 2L * Long.BYTES * types.size();
+        maximumRowCount =
+                Math.clamp(context.getMemory().getLimitBytes() / 4 / bytesPerRow, MINIMUM_ROW_LIMIT, MAXIMUM_ROW_LIMIT);
     }
 
     @Override
@@ -51,9 +68,11 @@ final class SortingWindowOperator implements Operator {
     @Override
     public void finishUnit() {
         BatchSource sorted = sorter.finish();
-        for (Batch batch = sorted.readBatch(); batch != null; batch = sorted.readBatch()) {
+        Batch batch = sorted.readBatch();
+        while (batch != null && !downstream.isSatisfied()) {
             context.checkCancelled();
             aligner.addBatch(new PlainRowBatch(batch));
+            batch = aligner.getBufferedRowCount() > maximumRowCount ? emitLargePartition(sorted) : sorted.readBatch();
         }
         aligner.finishInput();
         sorter.reset();
@@ -74,5 +93,32 @@ final class SortingWindowOperator implements Operator {
     public void close() {
         sorter.close();
         aligner.close();
+    }
+
+    private void emitPartitions(RowBatch batch, Clusters partitions) {
+        int[] rows = batch.getSelection().getRows();
+        downstream.consume(evaluator.appendCalls(
+                new OrderedRows(batch, node.getWindow().getOrderKeysList(), rows, partitions.segments(), null)));
+    }
+
+    /** Completes the partition that the aligner has begun, and returns the rows after it, or null at the end. */
+    private @Nullable Batch emitLargePartition(BatchSource sorted) {
+        try (LargePartition partition =
+                new LargePartition(node, context, evaluator, maximumRowCount / BLOCKS_PER_ROW_LIMIT)) {
+            Batch firstRows = aligner.removeLastCluster();
+            partition.appendRows(firstRows, 0, firstRows.rowCount());
+            Batch remainder = null;
+            while (remainder == null) {
+                Batch batch = sorted.readBatch();
+                if (batch == null) {
+                    break;
+                }
+                int end = partitionComparator.findUpperBound(batch, 0, firstRows, 0);
+                partition.appendRows(batch, 0, end);
+                remainder = end == batch.rowCount() ? null : Batches.slice(batch, end, batch.rowCount() - end);
+            }
+            partition.emitRows(downstream);
+            return remainder;
+        }
     }
 }

@@ -1,24 +1,34 @@
 package org.skyshard.executor.window;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Ranges;
 import org.skyshard.plan.WindowCall;
 
-/** The window functions that return another row's value. Results are indexed by batch row. */
+/**
+ * The window functions that return another row's value. They count candidates: all rows or, with IGNORE NULLS, those
+ * that have a value. Results are indexed by batch row.
+ */
 final class ValueFunctions {
     private static final int NO_ROW = -1;
 
     private final WindowCall call;
     private final OrderedRows ordered;
-    private final ColumnVector values;
-    /** The batch rows that count, in window order: all, or with IGNORE NULLS those that have a value. */
-    private final int[] candidateRows;
-    /** With IGNORE NULLS, the number of candidates before each position. */
+    private ColumnVector values;
+    /** The row of {@link #values} of each candidate, in window order. */
+    private int[] candidateRows;
+    /** With IGNORE NULLS, the number of candidates in memory before each position. */
     private final int @Nullable [] candidateRanks;
+
+    private int precedingCount;
+    private int followingCount;
 
     ValueFunctions(WindowCall call, OrderedRows ordered) {
         this.call = call;
@@ -38,10 +48,36 @@ final class ValueFunctions {
         }
     }
 
-    /** Evaluates LAG or LEAD. */
-    ColumnVector computeShiftedValues() {
-        long distance = Math.clamp(call.getConstant(), -Integer.MAX_VALUE, Integer.MAX_VALUE);
-        long shift = call.getKind() == WindowCall.Kind.LAG ? -distance : distance;
+    /** Returns the call's constant, limited to more than any batch's row count. */
+    static int getDistance(WindowCall call) {
+        return Math.clamp(call.getConstant(), -Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    /** Adds the candidates before and after the rows in memory, which are an excerpt of one partition. */
+    ValueFunctions addOutsideValues(Batch preceding, Batch following) {
+        int rowCount = ordered.getBatch().getRowCount();
+        int insideCount = countCandidatesBefore(ordered.getCount());
+        precedingCount = preceding.rowCount();
+        followingCount = following.rowCount();
+        ColumnBuilder allValues = Vectors.createBuilder(values);
+        allValues.appendRange(values, 0, rowCount);
+        allValues.appendRange(preceding.getColumn(0), 0, precedingCount);
+        allValues.appendRange(following.getColumn(0), 0, followingCount);
+        values = allValues.build();
+        candidateRows = Ints.concat(
+                Indexes.createSequence(rowCount, precedingCount),
+                Arrays.copyOf(candidateRows, insideCount),
+                Indexes.createSequence(rowCount + precedingCount, followingCount));
+        return this;
+    }
+
+    ColumnVector computeValues() {
+        boolean shifted = call.getKind() == WindowCall.Kind.LAG || call.getKind() == WindowCall.Kind.LEAD;
+        return shifted ? computeShiftedValues() : computeFrameValues(Frames.computeFrames(call, ordered));
+    }
+
+    private ColumnVector computeShiftedValues() {
+        long shift = call.getKind() == WindowCall.Kind.LAG ? -getDistance(call) : getDistance(call);
         int[] rows = ordered.getRows();
         if (shift == 0) {
             return ordered.scatterValues(values, rows);
@@ -49,8 +85,8 @@ final class ValueFunctions {
         int[] sourceRows = new int[ordered.getCount()];
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
-            int firstCandidate = countCandidatesBefore(offsets[partition]);
-            int endCandidate = countCandidatesBefore(offsets[partition + 1]);
+            int firstCandidate = countCandidatesBefore(offsets[partition]) - precedingCount;
+            int endCandidate = countCandidatesBefore(offsets[partition + 1]) + followingCount;
             for (int i = offsets[partition]; i < offsets[partition + 1]; i++) {
                 long candidate = shift + (shift < 0 ? countCandidatesBefore(i) : countCandidatesBefore(i + 1) - 1);
                 boolean found = candidate >= firstCandidate && candidate < endCandidate;
@@ -61,27 +97,31 @@ final class ValueFunctions {
             return ordered.scatterValues(values, sourceRows);
         }
         int rowCount = ordered.getBatch().getRowCount();
+        int valueCount = rowCount + precedingCount + followingCount;
         ColumnBuilder valuesThenDefaults = Vectors.createBuilder(values);
-        valuesThenDefaults.appendRange(values, 0, rowCount);
+        valuesThenDefaults.appendRange(values, 0, valueCount);
         valuesThenDefaults.appendRange(ordered.getBatch().getColumn(call.getArgumentColumns(1)), 0, rowCount);
         for (int i = 0; i < sourceRows.length; i++) {
-            sourceRows[i] = sourceRows[i] == NO_ROW ? rowCount + rows[i] : sourceRows[i];
+            sourceRows[i] = sourceRows[i] == NO_ROW ? valueCount + rows[i] : sourceRows[i];
         }
         return ordered.scatterValues(valuesThenDefaults.build(), sourceRows);
     }
 
     /** Evaluates FIRST_VALUE, LAST_VALUE or NTH_VALUE over frames whose ranges are in window order. */
-    ColumnVector computeFrameValues(List<Ranges> frames) {
+    private ColumnVector computeFrameValues(List<Ranges> frames) {
         boolean fromLast = call.getKind() == WindowCall.Kind.LAST_VALUE;
         long index = call.getKind() == WindowCall.Kind.NTH_VALUE ? call.getConstant() - 1 : 0;
-        List<Ranges> searchOrder = fromLast ? frames.reversed() : frames;
+        int startExtension = Frames.isUnbounded(call.getStart()) ? precedingCount : 0;
+        int endExtension = Frames.isUnbounded(call.getEnd()) ? followingCount : 0;
+        int lastPart = frames.size() - 1;
         int[] sourceRows = new int[ordered.getCount()];
         for (int i = 0; i < sourceRows.length; i++) {
             sourceRows[i] = NO_ROW;
             long remaining = index;
-            for (int part = 0; part < searchOrder.size() && remaining >= 0; part++) {
-                int start = countCandidatesBefore(searchOrder.get(part).starts()[i]);
-                int end = countCandidatesBefore(searchOrder.get(part).ends()[i]);
+            for (int step = 0; step <= lastPart && remaining >= 0; step++) {
+                int part = fromLast ? lastPart - step : step;
+                int start = countCandidatesBefore(frames.get(part).starts()[i]) - (part == 0 ? startExtension : 0);
+                int end = countCandidatesBefore(frames.get(part).ends()[i]) + (part == lastPart ? endExtension : 0);
                 if (remaining < end - start) {
                     sourceRows[i] = candidateRows[fromLast ? end - 1 : start + (int) remaining];
                 }
@@ -92,6 +132,6 @@ final class ValueFunctions {
     }
 
     private int countCandidatesBefore(int position) {
-        return candidateRanks == null ? position : candidateRanks[position];
+        return precedingCount + (candidateRanks == null ? position : candidateRanks[position]);
     }
 }

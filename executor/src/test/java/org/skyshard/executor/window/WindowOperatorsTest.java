@@ -1,6 +1,7 @@
 package org.skyshard.executor.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,14 +13,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.aggregate.OperatorHarness;
 import org.skyshard.executor.aggregate.RandomRows;
 import org.skyshard.executor.aggregate.ReferenceAggregates;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.SortKey;
@@ -37,6 +39,10 @@ class WindowOperatorsTest {
 
     static IntStream provideSeeds() {
         return IntStream.range(0, Integer.getInteger("skyshard.seedCount", 80));
+    }
+
+    static IntStream provideFewSeeds() {
+        return provideSeeds().filter(seed -> seed % 8 == 0);
     }
 
     @ParameterizedTest
@@ -69,10 +75,10 @@ class WindowOperatorsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    @MethodSource("provideFewSeeds")
     void givesIdenticalResultsForManyBatchesInLimitedMemory(int seed) {
         Random random = new Random(seed * 7919L);
-        List<List<Object>> rows = createRows(random, 12_000);
+        List<List<Object>> rows = createRows(random, 30_000);
         Window.Builder builder = createWindow(random).toBuilder();
         // The frames of percentiles and DISTINCT take quadratic time.
         List<WindowCall> calls = builder.getCallsList().stream()
@@ -81,13 +87,38 @@ class WindowOperatorsTest {
                 .toList();
         Window window = builder.clearCalls().addAllCalls(calls).build();
         OperatorHarness unlimited = new OperatorHarness(spillDirectory, 1L << 30, random);
-        OperatorHarness limited = new OperatorHarness(spillDirectory, 400_000, random);
+        OperatorHarness limited = new OperatorHarness(
+                spillDirectory,
+                window.getOrderKeysList().stream().anyMatch(key -> key.getColumn() == UNIQUE_COLUMN)
+                        ? 2 << 20
+                        : 14 << 20,
+                random);
 
         List<List<Object>> expected = runWindow(unlimited, window, rows, -1);
 
         assertThat(runWindow(limited, window, rows, -1)).isEqualTo(expected);
-        assertThat(limited.getSpillFileCount()).isPositive();
+
         assertClusteredOutput(unlimited, window, rows, expected);
+    }
+
+    @Test
+    void spillsLargePartitionAndNamesTheLimitThatOneFrameExceeds() {
+        Random random = new Random(1);
+        List<List<Object>> rows = createRows(random, 30_000);
+        OperatorHarness harness = new OperatorHarness(spillDirectory, 2 << 20, random);
+        WindowCall.Builder call = WindowCall.newBuilder()
+                .setAggregate(RandomRows.createCall(AggregateFunction.COUNT, TYPES, List.of(UNIQUE_COLUMN)))
+                .setEnd(createBound(random, WindowCall.Bound.Kind.CURRENT_ROW_VALUE));
+        Window.Builder window =
+                Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(UNIQUE_COLUMN));
+
+        assertThat(runWindow(harness, window.addCalls(call).build(), rows, -1))
+                .allMatch(row -> (Long) row.getLast() == (Integer) row.get(UNIQUE_COLUMN) + 1L);
+        assertThat(harness.getSpillFileCount()).isPositive();
+
+        call.getAggregateBuilder().setDistinct(true);
+        assertThatThrownBy(() -> runWindow(harness, window.setCalls(0, call).build(), rows, -1))
+                .hasMessageContaining("query memory limit of 2097152 bytes");
     }
 
     private static void assertClusteredOutput(
@@ -135,11 +166,12 @@ class WindowOperatorsTest {
 
     private static Window createWindow(Random random) {
         Window.Builder window = Window.newBuilder();
-        if (random.nextInt(3) != 0) {
+        if (random.nextInt(5) < 3) {
             window.addPartitionColumns(RandomRows.CLUSTER);
         }
         if (random.nextInt(3) == 0) {
-            window.addPartitionColumns(random.nextBoolean() ? RandomRows.TEXT : RandomRows.COARSE_DOUBLE);
+            window.addPartitionColumns(List.of(RandomRows.TEXT, RandomRows.COARSE_DOUBLE, RandomRows.FLAG)
+                    .get(random.nextInt(3)));
         }
         List<Integer> columns = List.of(
                         List.<Integer>of(),

@@ -1,0 +1,181 @@
+package org.skyshard.executor.window;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.Indexes;
+import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.SubsetRowBatch;
+import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.executor.spill.SpillFile;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.WindowCall;
+
+/**
+ * A window partition that does not fit memory, stored as blocks in a spill file. A first pass summarizes the blocks for
+ * unbounded frames and for LAG and LEAD. The second slides an excerpt over them that is just large enough for the
+ * bounded ends of the frames, and evaluates each excerpt like a partition in memory.
+ */
+final class LargePartition implements AutoCloseable {
+    private static final int MINIMUM_READ_BLOCK_COUNT = 3;
+
+    private final PlanNode node;
+    private final List<DataType> types;
+    private final ExecutionContext context;
+    private final WindowEvaluator evaluator;
+    private final int blockRowCount;
+    private final SpillFile file;
+    private final MemoryReservation memory;
+    private final List<CallSummary> summaries = new ArrayList<>();
+    private BatchBuilder buffer;
+
+    LargePartition(PlanNode node, ExecutionContext context, WindowEvaluator evaluator, int blockRowCount) {
+        this.node = node;
+        this.context = context;
+        this.evaluator = evaluator;
+        this.blockRowCount = blockRowCount;
+        types = PlanTypes.getOutputTypes(node.getInputs(0));
+        file = new SpillFile(context);
+        memory = new MemoryReservation(context.getMemory());
+        buffer = new BatchBuilder(types);
+    }
+
+    /** Appends the rows [start, end) of a batch, in window order. */
+    void appendRows(Batch batch, int start, int end) {
+        for (int row = start, count; row < end; row += count) {
+            count = Math.min(end - row, blockRowCount - buffer.getRowCount());
+            buffer.appendRange(batch, row, count);
+            if (buffer.getRowCount() == blockRowCount) {
+                file.append(buffer.build());
+            }
+        }
+    }
+
+    void emitRows(Operator downstream) {
+        file.append(buffer.build());
+        int blockCount = Math.toIntExact(Math.ceilDiv(file.getRowCount(), blockRowCount));
+        summarizeBlocks(blockCount);
+        PartitionExcerpt location = new PartitionExcerpt(0, file.getRowCount(), 0, 0);
+        int firstBlock = 0;
+        int emittedBlock = 0;
+        int endBlock = 0;
+        try (BatchSource source = file.openReader()) {
+            while (emittedBlock < blockCount && !downstream.isSatisfied()) {
+                // Doubling the excerpt bounds the work that is repeated for the retained blocks.
+                int target = Math.min(blockCount, endBlock + Math.max(MINIMUM_READ_BLOCK_COUNT, endBlock - firstBlock));
+                for (; endBlock < target; endBlock++) {
+                    buffer.append(Objects.requireNonNull(source.readBatch()));
+                }
+                reserveMemory();
+                OrderedRows excerpt = createExcerpt(location);
+                List<int[]> bounds = new ArrayList<>();
+                summaries.forEach(summary -> bounds.addAll(summary.computeRequiredBounds(excerpt)));
+                int start = (emittedBlock - firstBlock) * blockRowCount;
+                int end = endBlock == blockCount ? excerpt.getCount() : findCompleteEnd(bounds, start);
+                if (end > start) {
+                    emitExcerpt(excerpt, start, end, firstBlock, endBlock, downstream);
+                }
+                emittedBlock += Math.ceilDiv(end - start, blockRowCount);
+                if (endBlock < blockCount) {
+                    int droppedBlockCount = findFirstRequired(bounds, end) / blockRowCount;
+                    location = location.skipRows(droppedBlockCount * blockRowCount, excerpt.getPeerGroups());
+                    dropRows(droppedBlockCount * blockRowCount);
+                    firstBlock += droppedBlockCount;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+        file.close();
+    }
+
+    private void summarizeBlocks(int blockCount) {
+        for (WindowCall call : node.getWindow().getCallsList()) {
+            summaries.add(new CallSummary(call, node.getWindow().getOrderKeysList(), types, blockCount));
+        }
+        if (summaries.stream().noneMatch(CallSummary::readsBlocks)) {
+            return;
+        }
+        try (BatchSource source = file.openReader()) {
+            for (Batch block = source.readBatch(); block != null; block = source.readBatch()) {
+                for (CallSummary summary : summaries) {
+                    summary.addBlock(block);
+                }
+                reserveMemory();
+            }
+        }
+    }
+
+    private OrderedRows createExcerpt(PartitionExcerpt location) {
+        RowBatch batch = new PlainRowBatch(buffer.getBatch());
+        Segments partition = Segments.createSingle(batch.getRowCount());
+        return new OrderedRows(
+                batch, node.getWindow().getOrderKeysList(), batch.getSelection().getRows(), partition, location);
+    }
+
+    private void emitExcerpt(
+            OrderedRows excerpt, int start, int end, int firstBlock, int endBlock, Operator downstream) {
+        RowBatch output = new WindowBatch(excerpt.getBatch(), node, call -> {
+            ColumnVector results = summaries.get(call).evaluateCall(excerpt, firstBlock, endBlock, context);
+            return results == null ? evaluator.evaluateCall(call, excerpt) : results;
+        });
+        int[] rows = Indexes.createSequence(start, end - start);
+        downstream.consume(
+                new SubsetRowBatch(output, new RowSelection().setRows(rows, rows.length, excerpt.getCount())));
+    }
+
+    /** Returns the end of the blocks, from {@code start} on, that depend on no later row. The last never counts. */
+    private int findCompleteEnd(List<int[]> bounds, int start) {
+        int rowCount = buffer.getRowCount();
+        int end = start;
+        while (end + blockRowCount < rowCount) {
+            int lastRow = end + blockRowCount - 1;
+            if (bounds.stream().anyMatch(positions -> positions[lastRow] >= rowCount)) {
+                break;
+            }
+            end += blockRowCount;
+        }
+        return end;
+    }
+
+    private static int findFirstRequired(List<int[]> bounds, int position) {
+        return bounds.stream().mapToInt(positions -> positions[position]).reduce(position, Math::min);
+    }
+
+    private void dropRows(int count) {
+        Batch previous = buffer.getBatch();
+        buffer = new BatchBuilder(types);
+        buffer.appendRange(previous, count, previous.rowCount() - count);
+    }
+
+    private void reserveMemory() {
+        long bytes = buffer.getRetainedBytes()
+                + buffer.getRowCount() * evaluator.getWorkingBytesPerRow()
+                + summaries.stream().mapToLong(CallSummary::getRetainedBytes).sum();
+        long limitBytes = context.getMemory().getLimitBytes();
+        if (bytes > limitBytes
+                && (buffer.getRowCount() == 0 || buffer.getRowCount() > 4 * MINIMUM_READ_BLOCK_COUNT * blockRowCount)) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "one frame in a window partition of " + file.getRowCount()
+                            + " rows exceeds the query memory limit of " + limitBytes + " bytes");
+        }
+        memory.forceResize(bytes);
+    }
+}
