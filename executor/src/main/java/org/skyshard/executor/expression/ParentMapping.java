@@ -3,6 +3,15 @@ package org.skyshard.executor.expression;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.RowBatch.Runs;
 
 /** Maps the rows of a child table's current batch to rows of its parent's current batch, for all queries. */
@@ -11,10 +20,9 @@ public final class ParentMapping {
 
     private int[] runOffsets = new int[1];
     private int[] runParents = new int[0];
-    private int[] parentRows = new int[0];
+
     private int runCount;
     private int rowCount;
-    private boolean hasParentRows;
 
     public ParentMapping(ExpressionGraph parentGraph) {
         this.parentGraph = parentGraph;
@@ -44,14 +52,12 @@ public final class ParentMapping {
         }
         runCount = count;
         rowCount = childOffsets[endParent] - firstRow;
-        hasParentRows = false;
     }
 
     /** Describes a batch of rows that have no parent. */
     public void setOrphans(int orphanCount) {
         runCount = 0;
         rowCount = orphanCount;
-        hasParentRows = false;
     }
 
     /** Returns null for orphans. */
@@ -63,22 +69,45 @@ public final class ParentMapping {
         return runCount > 0;
     }
 
-    /** Returns each child row's parent row. Requires {@link #hasParents}. */
-    int[] getParentRows() {
-        if (!hasParentRows) {
-            if (parentRows.length < rowCount) {
-                parentRows = new int[2 * rowCount];
-            }
-            for (int run = 0; run < runCount; run++) {
-                Arrays.fill(parentRows, runOffsets[run], runOffsets[run + 1], runParents[run]);
-            }
-            hasParentRows = true;
-        }
-        return parentRows;
+    /** Returns each child row's value in a vector of the parent's batch. Requires {@link #hasParents}. */
+    ColumnVector expandValues(ColumnVector source, VectorBuffer output) {
+        int capacity = rowCount + RunKernels.SPARE_ROW_COUNT;
+        return switch (source) {
+            case DoubleColumn(double[] values) ->
+                new DoubleColumn(
+                        RunKernels.expandValues(values, runParents, runOffsets, runCount, output.getDoubles(capacity)));
+            case FloatColumn(float[] values) ->
+                new FloatColumn(
+                        RunKernels.expandValues(values, runParents, runOffsets, runCount, output.getFloats(capacity)));
+            case IntColumn(int[] values, long[] nulls) ->
+                new IntColumn(expandInts(values, output.getInts(capacity)), expandNulls(nulls));
+            case LongColumn(long[] values, long[] nulls) ->
+                new LongColumn(expandLongs(values, output.getLongs(capacity)), expandNulls(nulls));
+            case DecimalColumn(long[] high, long[] low, long[] nulls) ->
+                new DecimalColumn(
+                        expandLongs(high, new long[capacity]),
+                        expandLongs(low, output.getLongs(capacity)),
+                        expandNulls(nulls));
+            case BytesColumn column ->
+                new BytesColumn(expandInts(column.codes(), output.getInts(capacity)), column.dictionary());
+            case BooleanColumn(long[] values, long[] nulls) ->
+                new BooleanColumn(expandBits(values, output.getBitmap(rowCount)), expandNulls(nulls));
+        };
     }
 
-    /** Overwrites {@code childBits} with each child row's bit in {@code parentBits}. */
-    long[] expandBits(long[] parentBits, long[] childBits) {
+    private int[] expandInts(int[] values, int[] target) {
+        return RunKernels.expandValues(values, runParents, runOffsets, runCount, target);
+    }
+
+    private long[] expandLongs(long[] values, long[] target) {
+        return RunKernels.expandValues(values, runParents, runOffsets, runCount, target);
+    }
+
+    private long @Nullable [] expandNulls(long @Nullable [] nulls) {
+        return nulls == null ? null : expandBits(nulls, Bitmaps.allocate(rowCount));
+    }
+
+    private long[] expandBits(long[] parentBits, long[] childBits) {
         int wordCount = Bitmaps.getWordCount(rowCount);
         Arrays.fill(childBits, 0, wordCount, 0);
         // Marks the rows at which the bit changes; a prefix XOR then fills the runs without a branch for each.

@@ -2,8 +2,6 @@ package org.skyshard.executor.expression;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.Bitmaps;
-import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.Selection;
@@ -31,12 +29,6 @@ final class ParentNode extends Node {
             }
             return orphanValue.getVector(rowCount);
         }
-        ColumnVector source = arguments[0].evaluate(mapping.parentGraph.getAvailableRows());
-        if (source instanceof BooleanColumn(long[] values, long[] nulls)) {
-            return new BooleanColumn(
-                    mapping.expandBits(values, buffer.getBitmap(rowCount)),
-                    nulls == null ? null : mapping.expandBits(nulls, Bitmaps.allocate(rowCount)));
-        }
-        return buffer.gatherRows(source, mapping.getParentRows(), rowCount);
+        return mapping.expandValues(arguments[0].evaluate(mapping.parentGraph.getAvailableRows()), buffer);
     }
 }

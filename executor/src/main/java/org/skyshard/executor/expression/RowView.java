@@ -27,11 +27,15 @@ public final class RowView implements RowBatch {
         return graph;
     }
 
+    /** Returns true if the condition is the constant TRUE. */
+    public boolean selectsAllRows() {
+        return condition instanceof ConstantNode constant && constant.value instanceof Boolean value && value;
+    }
+
     /** Evaluates the condition on the graph's current batch, and returns true if any row is selected. */
     public boolean selectRows() {
         Selection available = graph.getAvailableRows();
-        if (available.getCount() == 0
-                || condition instanceof ConstantNode constant && constant.value instanceof Boolean value && value) {
+        if (available.getCount() == 0 || selectsAllRows()) {
             selection = available;
         } else {
             selection = filteredRows.setIntersection(available, condition.evaluateBitmap(available), getRowCount());

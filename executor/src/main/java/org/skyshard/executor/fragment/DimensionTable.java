@@ -1,6 +1,7 @@
 package org.skyshard.executor.fragment;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
@@ -11,7 +12,9 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.plan.Scan;
 
 /**
  * The decoded columns and key indexes of a replicated table, which all queries on a node share for as long as the table
@@ -31,6 +34,22 @@ final class DimensionTable {
     /** The result does not refer to {@code data}, which would keep it from being collected. */
     static DimensionTable getInstance(TableData data) {
         return TABLES.computeIfAbsent(data, _ -> new DimensionTable());
+    }
+
+    /** Returns a table that has only the scan's columns, which are given in its order. */
+    static TableData viewColumns(Scan scan, List<ColumnVector> columns, int rowCount) {
+        return new TableData() {
+            @Override
+            public int getRowCount() {
+                return rowCount;
+            }
+
+            @Override
+            public ColumnReader openColumn(int columnIndex) {
+                ColumnVector column = columns.get(scan.getColumnsList().indexOf(columnIndex));
+                return (firstRow, count) -> Vectors.slice(column, firstRow, count);
+            }
+        };
     }
 
     ColumnVector loadColumn(TableData data, int columnIndex, DataType type) {

@@ -78,12 +78,12 @@ final class ViewCompiler {
         Join join = node.getJoin();
         Node leftKey = left.get(join.getLeftKeys(view.keyIndex()));
         List<Node> matchConjuncts = new ArrayList<>();
-        PlanNode rightSource = plan.findSource(node.getInputs(1));
-        List<Node> rightSourceColumns = switch (view) {
-            case ViewJoin.Parent _ -> lookUpParent(rightSource, matchConjuncts);
-            case ViewJoin.Dimension dimension -> lookUpDimension(dimension, rightSource, leftKey, matchConjuncts);
-        };
-        List<Node> right = new ArrayList<>(compileNode(node.getInputs(1), rightSourceColumns, matchConjuncts));
+        List<Node> right = new ArrayList<>(
+                switch (view) {
+                    case ViewJoin.Parent _ -> lookUpParent(node.getInputs(1), matchConjuncts);
+                    case ViewJoin.Dimension dimension ->
+                        lookUpDimension(dimension, node.getInputs(1), leftKey, matchConjuncts);
+                });
         // The keys are equal in a match, and the left one needs no lookup and has known runs.
         right.set(join.getRightKeys(view.keyIndex()), leftKey);
         for (int key = 0; key < join.getLeftKeysCount(); key++) {
@@ -110,21 +110,20 @@ final class ViewCompiler {
         return columns;
     }
 
-    private List<Node> lookUpParent(PlanNode scan, List<Node> matchConjuncts) {
+    private List<Node> lookUpParent(PlanNode right, List<Node> matchConjuncts) {
         ParentMapping mapping = Objects.requireNonNull(parentMapping, "parentMapping");
         ExpressionGraph parentGraph = mapping.getParentGraph();
         matchConjuncts.add(graph.getParentNode(mapping, parentGraph.getConstant(DataType.BOOLEAN, true)));
-        List<Node> columns = getInputNodes(scan, parentGraph);
+        List<Node> columns = getInputNodes(plan.findSource(right), parentGraph);
         columns.replaceAll(column -> graph.getParentNode(mapping, column));
-        return columns;
+        return compileNode(right, columns, matchConjuncts);
     }
 
     private List<Node> lookUpDimension(
-            ViewJoin.Dimension dimension, PlanNode scan, Node leftKey, List<Node> matchConjuncts) {
+            ViewJoin.Dimension dimension, PlanNode right, Node leftKey, List<Node> matchConjuncts) {
         Operation rowLookup = dimension.rowLookup();
         Node rows = graph.applyOperation(rowLookup, rowLookup, Conversions.removeWidening(leftKey));
-        matchConjuncts.add(Conditions.createComplement(
-                Conditions.createEquality(rows, graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW), false)));
+        PlanNode scan = plan.findSource(right);
         List<Node> columns = new ArrayList<>();
         for (ColumnVector column : dimension.columns()) {
             DataType type = PlanTypes.toDataType(scan.getOutputTypes(columns.size()));
@@ -132,6 +131,13 @@ final class ViewCompiler {
                     output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
             columns.add(graph.applyOperation(column, new Operation(kernel, type, Operation.SCALAR_NANOS), rows));
         }
-        return columns;
+        Operation rowTest = dimension.rowTest();
+        if (rowTest != null) {
+            matchConjuncts.add(graph.applyOperation(rowTest, rowTest, rows));
+            return compileNode(right, columns, new ArrayList<>());
+        }
+        Node noRow = graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW);
+        matchConjuncts.add(Conditions.createComplement(Conditions.createEquality(rows, noRow, false)));
+        return compileNode(right, columns, matchConjuncts);
     }
 }

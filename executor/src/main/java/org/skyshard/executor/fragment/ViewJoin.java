@@ -1,6 +1,7 @@
 package org.skyshard.executor.fragment;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.Operation;
 
@@ -20,6 +21,11 @@ sealed interface ViewJoin {
      *
      * @param rowLookup maps a key to its row
      * @param columns all rows of each column of the right input's scan
+     * @param rowTest if present, tests whether a row number is one that the right input selects
      */
-    record Dimension(int keyIndex, Operation rowLookup, List<ColumnVector> columns) implements ViewJoin {}
+    record Dimension(
+            int keyIndex,
+            Operation rowLookup,
+            List<ColumnVector> columns,
+            @Nullable Operation rowTest) implements ViewJoin {}
 }

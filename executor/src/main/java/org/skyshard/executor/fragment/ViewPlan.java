@@ -6,10 +6,18 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.RowView;
+import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
@@ -119,7 +127,34 @@ final class ViewPlan {
         for (int column = 0; column < types.size(); column++) {
             columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
         }
-        return new ViewJoin.Dimension(key, rowLookup.get(), columns);
+        return new ViewJoin.Dimension(
+                key, rowLookup.get(), columns, createRowTest(node.getInputs(1), columns, data.getRowCount()));
+    }
+
+    /**
+     * Evaluates the right input's condition on the whole table, so that a left row looks up one bit instead of each column
+     * of the condition. Returns null if there is no condition, or if it fails at some row, which the join may never reach.
+     */
+    private @Nullable Operation createRowTest(PlanNode view, List<ColumnVector> columns, int rowCount) {
+        ExpressionGraph graph = new ExpressionGraph(new BufferPool());
+        RowView rows = new ViewCompiler(this, graph, null).compileView(view);
+        if (rows.selectsAllRows()) {
+            return null;
+        }
+        TableRowBatch batch = new TableRowBatch(
+                DimensionTable.viewColumns(findSource(view).getScan(), columns, rowCount), TableSchema.NO_COLUMN);
+        long[] bits = Bitmaps.allocate(rowCount + 1);
+        try {
+            for (int firstRow = 0; firstRow < rowCount; firstRow += Batch.TARGET_ROW_COUNT) {
+                batch.setRange(firstRow, Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow), null);
+                graph.beginBatch(batch);
+                rows.selectRows();
+                Bitmaps.orRange(rows.getSelection().getBitmap(), 0, bits, firstRow + 1, batch.getRowCount());
+            }
+        } catch (SkyshardException _) {
+            return null;
+        }
+        return PredicateKernels.createBitLookup(bits);
     }
 
     /** Returns the column of the view's source that a column of the view always equals, or NO_COLUMN. */

@@ -7,13 +7,18 @@ import java.util.ArrayDeque;
  * working set of many queries is that of their shared columns plus one query's.
  */
 public final class BufferPool {
+    private static final int SPARE_ROW_COUNT = 64;
+
     final ArrayDeque<double[]> doubles = new ArrayDeque<>(0);
     final ArrayDeque<float[]> floats = new ArrayDeque<>(0);
     final ArrayDeque<long[]> longs = new ArrayDeque<>(0);
     final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
 
-    /** Rounds up so that batches of slightly different sizes reuse the same arrays. */
+    /** Rounds up so that batches of slightly different sizes, with a few spare rows, reuse the same arrays. */
     public static int getCapacity(int rowCount) {
-        return rowCount <= 1 || rowCount > 1 << 16 ? rowCount : Integer.highestOneBit(rowCount - 1) << 1;
+        if (rowCount <= SPARE_ROW_COUNT || rowCount > 1 << 16) {
+            return rowCount;
+        }
+        return Integer.highestOneBit(2 * (rowCount - SPARE_ROW_COUNT) - 1) + SPARE_ROW_COUNT;
     }
 }

@@ -54,6 +54,14 @@ public final class PredicateKernels {
         });
     }
 
+    /** Tests bit {@code index + 1} of a table, for an INTEGER index from -1 that is never NULL. Thread-safe. */
+    public static Operation createBitLookup(long[] table) {
+        return create(
+                SCALAR_NANOS,
+                (arguments, rowCount, bitmap) ->
+                        BitmapKernels.lookUpTable(table, ((IntColumn) arguments[0]).values(), rowCount, bitmap));
+    }
+
     public static Operation createIsNotNull() {
         return create(SIMD_NANOS, (arguments, rowCount, bitmap) -> {
             Arrays.fill(bitmap, 0, Bitmaps.getWordCount(rowCount), -1L);
