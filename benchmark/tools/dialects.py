@@ -1,10 +1,10 @@
-"""Spells the benchmark's ADQL for DuckDB and ClickHouse. It covers the templates' constructs, not all of ADQL."""
+"""Spells the benchmark's ADQL for other engines. It covers the templates' constructs, not all of ADQL."""
 
 import math
 import re
 from dataclasses import dataclass
 
-# The object table gets the nested HEALPix index at this order as a column, because neither engine has the function.
+# The object table gets the nested HEALPix index at this order as a column, because none of them has the function.
 HEALPIX_ORDER = 12
 # The side of a neighbor join's grid cells, in join radii.
 CELL_RADII = 8
@@ -12,6 +12,8 @@ NUMBER = r"(-?[\d.]+)"
 POSITION = r"([\w.]+), ([\w.]+)"
 HAVERSINE = ("pow(sin(radians(dec2 - dec1) / 2), 2)"
              " + cos(radians(dec1)) * cos(radians(dec2)) * pow(sin(radians(ra2 - ra1) / 2), 2)")
+# Without an exponent, DuckDB and Trino read a literal as DECIMAL.
+DOUBLE_LITERALS = (r"(?<![\w.])(\d+\.\d+)(?![\de])", r"\1e0")
 
 
 @dataclass(frozen=True)
@@ -21,8 +23,9 @@ class Dialect:
     setup: tuple[str, ...]
     expand_range: str
     to_integer: str
-    exclude_columns: str
+    all_object_columns: str
     replacements: tuple[tuple[str, str], ...]
+    maximum_range_length: int = 1 << 20
 
 
 DUCKDB = Dialect(
@@ -34,11 +37,10 @@ DUCKDB = Dialect(
         "CREATE OR REPLACE MACRO shift_right(x, y) AS x >> y",
         f"CREATE OR REPLACE MACRO separation(ra1, dec1, ra2, dec2) AS degrees(2 * asin(sqrt(least(1, {HAVERSINE}))))",
     ),
-    expand_range="unnest(range({}, {}))",
+    expand_range="SELECT *, unnest(range({first}, {last} + 1)) AS {name} FROM {source}",
     to_integer="floor({})::BIGINT",
-    exclude_columns="EXCLUDE",
-    # Without an exponent, DuckDB reads a literal as DECIMAL.
-    replacements=((r"(?<![\w.])(\d+\.\d+)(?![\de])", r"\1e0"),),
+    all_object_columns="SELECT * EXCLUDE (healpix) FROM object",
+    replacements=(DOUBLE_LITERALS,),
 )
 
 CLICKHOUSE = Dialect(
@@ -48,19 +50,39 @@ CLICKHOUSE = Dialect(
         "CREATE OR REPLACE FUNCTION shift_right AS (x, y) -> bitShiftRight(x, y)",
         f"CREATE OR REPLACE FUNCTION separation AS (ra1, dec1, ra2, dec2) -> degrees(2 * asin(sqrt(least(1, {HAVERSINE}))))",
     ),
-    expand_range="arrayJoin(range({}, {}))",
+    expand_range="SELECT *, arrayJoin(range({first}, {last} + 1)) AS {name} FROM {source}",
     to_integer="toInt64(floor({}))",
-    exclude_columns="EXCEPT",
+    all_object_columns="SELECT * EXCEPT (healpix) FROM object",
     replacements=(
         (r"MEDIAN\(", "quantileExactInclusive(0.5)("),
         (r"PERCENTILE_CONT\(([\d.]+)\) WITHIN GROUP \(ORDER BY ", r"quantileExactInclusive(\1)("),
     ),
 )
 
+# Trino declares its functions with each query. It has no exact percentiles, so it is allowed approximate ones.
+TRINO = Dialect(
+    setup=(
+        "FUNCTION null_log10(x DOUBLE) RETURNS DOUBLE RETURN IF(x > 0, log10(x))",
+        f"FUNCTION separation(ra1 DOUBLE, dec1 DOUBLE, ra2 DOUBLE, dec2 DOUBLE) RETURNS DOUBLE"
+        f" RETURN degrees(2 * asin(sqrt(least(1, {HAVERSINE}))))",
+    ),
+    expand_range="SELECT * FROM {source} CROSS JOIN UNNEST(sequence({first}, {last})) AS expansion({name})",
+    to_integer="CAST(floor({}) AS BIGINT)",
+    all_object_columns="SELECT * FROM object_without_healpix",
+    replacements=(
+        (r"MEDIAN\((\w+)\)", r"approx_percentile(\1, 0.5)"),
+        (r"PERCENTILE_CONT\(([\d.]+)\) WITHIN GROUP \(ORDER BY ([^)]*)\)", r"approx_percentile(\2, \1)"),
+        (r"and_bits\(", "bitwise_and("),
+        (r"shift_right\(", "bitwise_right_shift("),
+        DOUBLE_LITERALS,
+    ),
+    maximum_range_length=10_000,
+)
+
 
 def translate_query(adql: str, dialect: Dialect) -> str:
     sql = re.sub(r"^SELECT TOP (\d+) (.*)$", r"SELECT \2 LIMIT \1", adql).replace("'ICRS', ", "")
-    sql = sql.replace("SELECT * FROM object", f"SELECT * {dialect.exclude_columns} (healpix) FROM object")
+    sql = sql.replace("SELECT * FROM object", dialect.all_object_columns)
     sql = re.sub(rf"object AS a JOIN object AS b ON (DISTANCE\([^)]*\) < {NUMBER})",
                  lambda match: spell_zone_join(float(match[2]), dialect) + " AND " + match[1], sql)
     sql = re.sub(rf"1 = CONTAINS\(POINT\({POSITION}\), CIRCLE\({NUMBER}, {NUMBER}, {NUMBER}\)\)",
@@ -77,20 +99,21 @@ def translate_query(adql: str, dialect: Dialect) -> str:
 
 def spell_zone_join(radius: float, dialect: Dialect) -> str:
     """Return an equi-join on a grid: each row of a is in one cell, and each row of b in every cell its circle touches."""
-    column_count = int(360 / (CELL_RADII * radius))
+    column_count = min(int(360 / (CELL_RADII * radius)), dialect.maximum_range_length)
     scale, reach = repr(column_count / 360), f"{radius * 1.001:.12f}"
     to_integer = dialect.to_integer.format
     half_width = (f"CASE WHEN abs(dec) + {reach} >= 90 THEN 180"
                   f" ELSE degrees(asin(least(1, sin(radians({reach})) / cos(radians(dec))))) END")
-    zones = dialect.expand_range.format(to_integer(f"(dec + 91 - {reach}) * {scale}"),
-                                        to_integer(f"(dec + 91 + {reach}) * {scale}") + " + 1")
+    zones = dialect.expand_range.format(
+        source=f"(SELECT *, {half_width} AS half_width FROM object) AS widths", name="grid_zone",
+        first=to_integer(f"(dec + 91 - {reach}) * {scale}"), last=to_integer(f"(dec + 91 + {reach}) * {scale}"))
     first_column = to_integer(f"(ra + 360 - half_width) * {scale}")
     last_column = to_integer(f"(ra + 360 + half_width) * {scale}")
-    columns = dialect.expand_range.format(first_column, f"least({last_column} + 1, {first_column} + {column_count})")
-    own_cell = f"{to_integer(f'(dec + 91) * {scale}')} * {column_count} + {to_integer(f'(ra + 360) * {scale}')} % {column_count}"
-    return (f"(SELECT *, {own_cell} AS grid_cell FROM object) AS a JOIN"
-            f" (SELECT *, zone * {column_count} + grid_column % {column_count} AS grid_cell FROM (SELECT *, {columns} AS grid_column"
-            f" FROM (SELECT *, {half_width} AS half_width, {zones} AS zone FROM object) AS zones) AS cells) AS b"
+    cells = dialect.expand_range.format(source=f"({zones}) AS zones", name="grid_column", first=first_column,
+                                        last=f"least({last_column}, {first_column} + {column_count - 1})")
+    own_zone, own_column = to_integer(f"(dec + 91) * {scale}"), to_integer(f"(ra + 360) * {scale}")
+    return (f"(SELECT *, {own_zone} * {column_count} + {own_column} % {column_count} AS grid_cell FROM object) AS a JOIN"
+            f" (SELECT *, grid_zone * {column_count} + grid_column % {column_count} AS grid_cell FROM ({cells}) AS cells) AS b"
             " ON a.grid_cell = b.grid_cell")
 
 

@@ -4,7 +4,7 @@ import argparse
 import json
 import os
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
@@ -30,6 +30,18 @@ class Peer(Protocol):
     def run_queries(self, tasks: Sequence[Task], concurrency: int) -> None: ...
 
     def close(self) -> None: ...
+
+
+def write_object_file(connection: duckdb.DuckDBPyConnection, catalog: Catalog, file: Path) -> None:
+    """Write the object table with its HEALPix column."""
+    source = spell_healpix_column(spell_files(catalog["object"]))
+    connection.execute(f"COPY ({source}) TO {quote_text(file)} (COMPRESSION uncompressed)")
+
+
+def link_files(files: Sequence[str], directory: Path, create_link: Callable[[str, Path], None]) -> None:
+    directory.mkdir(parents=True)
+    for index, file in enumerate(files):
+        create_link(file, directory / f"{index}.parquet")
 
 
 class DuckDbPeer:
@@ -76,7 +88,7 @@ class ClickHousePeer:
         self.send_queries([{"sql": sql} for sql in CLICKHOUSE.setup], 1)
         with connect_duckdb(":memory:", arguments, directory / "spill") as connection:
             object_file = directory / "object.parquet"
-            connection.execute(f"COPY ({spell_healpix_column(spell_files(catalog['object']))}) TO {quote_text(object_file)}")
+            write_object_file(connection, catalog, object_file)
             for table, files in (catalog | {"object": [str(object_file)]}).items():
                 columns = self.spell_columns(connection, spell_files(files), arguments.double_precision)
                 self.load_table(table, columns, files, directory / "input" / table)
@@ -94,9 +106,7 @@ class ClickHousePeer:
         return ", ".join(columns)
 
     def load_table(self, table: str, columns: str, files: Sequence[str], link_directory: Path) -> None:
-        link_directory.mkdir(parents=True)
-        for index, file in enumerate(files):
-            (link_directory / f"{index}.parquet").symlink_to(file)
+        link_files(files, link_directory, os.symlink)
         # A merge needs space for a second copy of its parts, so large tables are kept as several partitions.
         partition = "PARTITION BY object_id % 8" if table == "detection" else ""
         statements = [
@@ -113,7 +123,7 @@ class ClickHousePeer:
 
     def send_queries(self, queries: list[Record], concurrency: int) -> None:
         settings = (f"SET max_threads = {self.thread_count}, max_memory_usage = {self.memory_bytes // concurrency},"
-                    " group_by_use_nulls = 1, aggregate_functions_null_for_empty = 0, prefer_column_name_to_alias = 1,"
+                    " group_by_use_nulls = 1, prefer_column_name_to_alias = 1,"
                     " output_format_parquet_compression_method = 'none', output_format_parquet_enum_as_byte_array = 1")
         assert self.process.stdin is not None and self.process.stdout is not None
         print(json.dumps({"concurrency": concurrency, "settings": settings, "queries": queries}), file=self.process.stdin, flush=True)

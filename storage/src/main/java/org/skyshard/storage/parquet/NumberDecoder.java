@@ -11,11 +11,17 @@ import org.skyshard.common.vector.LongColumn;
 
 /** Decodes values of 4 or 8 bytes. It works on their bits, on a little-endian processor, until the final copy. */
 final class NumberDecoder extends ColumnDecoder {
+    /** Intermediate buffers. One pair for all of a thread's columns stays in the first-level cache. */
+    private static final class Scratch {
+        private byte[] gathered = new byte[0];
+        private byte[] expanded = gathered;
+    }
+
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
     private final DataType type;
     private final int width;
-    private byte[] gathered = new byte[0];
-    private byte[] expanded = gathered;
-    private Object values = gathered;
+    private Object values = new int[0];
 
     NumberDecoder(PageCursor page, DataType type) {
         super(page);
@@ -50,7 +56,9 @@ final class NumberDecoder extends ColumnDecoder {
         byte[] source = page.getPlainBytes();
         int offset = page.getPlainOffset() + page.getFirstValue() * width;
         if (page.isCoded()) {
-            gathered = LittleEndian.ensureCapacity(gathered, rowCount * width);
+            Scratch scratch = SCRATCH.get();
+            byte[] gathered = LittleEndian.ensureCapacity(scratch.gathered, rowCount * width);
+            scratch.gathered = gathered;
             DecodeKernels.gatherValues(
                     (byte[]) page.getDictionary(),
                     width,
@@ -62,7 +70,9 @@ final class NumberDecoder extends ColumnDecoder {
             offset = 0;
         }
         if (page.getValueCount() < rowCount) {
-            expanded = LittleEndian.ensureCapacity(expanded, rowCount * width);
+            Scratch scratch = SCRATCH.get();
+            byte[] expanded = LittleEndian.ensureCapacity(scratch.expanded, rowCount * width);
+            scratch.expanded = expanded;
             DecodeKernels.expandValues(source, offset, width, page.getValidity(), rowCount, expanded);
             source = expanded;
             offset = 0;

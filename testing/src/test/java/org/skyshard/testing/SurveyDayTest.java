@@ -1,0 +1,73 @@
+package org.skyshard.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs every benchmark template on a cluster, and has DuckDB check the answers. */
+class SurveyDayTest {
+    private static final Path VERIFIER = Path.of("../benchmark/tools/verify_answers.py");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void everyTemplateIsAnsweredCorrectlyAndAWrongResultIsFound() throws Exception {
+        Path run = directory.resolve("run");
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of())) {
+            String url = cluster.getUrl(0);
+            runCommand(
+                    "release generate dr1 --objects 4000 --orphans --replication 2 --chunk-size 500000 --publish --url "
+                            + url);
+            JsonNode report = new ObjectMapper()
+                    .readTree(runCommand(
+                            "benchmark --scans 160 --templates all --rate 10 --duration 5 --warmup 0 --seed 1 --json --url "
+                                    + url,
+                            "--output",
+                            run.toString()));
+            assertThat(report.get("scans_per_hour").asDouble()).isPositive();
+            assertThat(report.get("compared_scan_count").asInt()).isEqualTo(62);
+            assertThat(report.get("counters").get("cpu_nanos").asLong()).isPositive();
+        }
+        assertThat(verifyAnswers(run)).endsWith(": 0 wrong\nstatus 0");
+        Path first = run.resolve("results/0.parquet");
+        Files.write(first, Files.readAllBytes(run.resolve("results/1.parquet")));
+        assertThat(verifyAnswers(run)).endsWith(": 1 wrong\nstatus 1");
+    }
+
+    private static String runCommand(String words, String... moreArguments) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(words.split(" ")));
+        arguments.addAll(List.of(moreArguments));
+        ProcessCluster.CommandResult result = ProcessCluster.runCommand(arguments.toArray(String[]::new));
+        assertThat(result.exitStatus()).as(result.toString()).isZero();
+        return result.output();
+    }
+
+    private String verifyAnswers(Path run) throws IOException, InterruptedException {
+        String python = System.getenv().getOrDefault("SKYSHARD_TEST_PYTHON", "python3");
+        String data = directory.resolve("cluster").toString();
+        Process process = new ProcessBuilder(
+                        python,
+                        VERIFIER.toString(),
+                        run.toString(),
+                        "--one-per-template",
+                        "--threads",
+                        "2",
+                        "--data",
+                        data)
+                .redirectErrorStream(true)
+                .start();
+        return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8) + "status "
+                + process.waitFor();
+    }
+}
