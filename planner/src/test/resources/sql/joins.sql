@@ -43,3 +43,4 @@ SELECT COUNT(*), COUNT(x.one) FROM object o LEFT JOIN (SELECT 1 AS one, source_i
 SELECT COUNT(*), COUNT(v.band) FROM object o LEFT JOIN (detection d JOIN visit v ON v.visit_id = d.visit_id AND v.band = 'g') ON o.object_id = d.object_id
 WITH s AS (SELECT tract, AVG(flux) AS mean FROM object GROUP BY tract), t (k, m) AS (SELECT * FROM s WHERE mean > 90) SELECT s.tract, t.m, u.mean FROM s JOIN t ON s.tract = t.k + 1 JOIN s u ON u.tract = t.k
 WITH s AS (SELECT object_id FROM object LIMIT 40) SELECT COUNT(*) FROM s a JOIN s b USING (object_id)
+SELECT COUNT(*), COUNT(v.band) FROM object o LEFT JOIN detection d JOIN visit v ON v.visit_id = d.visit_id AND v.band = 'g' CROSS JOIN (VALUES (1), (2)) t ON o.object_id = d.object_id JOIN visit w ON w.visit_id = o.tract

@@ -51,6 +51,7 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
             SELECT 1e999 | outside the range of DOUBLE
             SELECT CAST(1 AS STRING) | unknown type STRING
+            SELECT 1_000 | line 1, column 9: syntax error: unexpected "_000"
             SELECT 2 ^ 3 | use POWER or BIT_XOR
             SELECT 1 FROM object LIMIT 1.5 | a row count must be a non-negative integer
             SELECT 1 FROM object WHERE ra = ? | a list or parameter is not valid here

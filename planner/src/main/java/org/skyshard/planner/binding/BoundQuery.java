@@ -6,14 +6,23 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.SqlErrors;
 
-/** A relation and its visible columns. The relation may output further columns. */
-public record BoundQuery(Relation relation, List<Field> fields) {
+/**
+ * A relation and its visible columns. The relation may output further columns.
+ *
+ * @param order the query's ORDER BY, which a SELECT that only filters and projects this query inherits
+ */
+public record BoundQuery(Relation relation, List<Field> fields, List<Ordering> order) {
+    BoundQuery(Relation relation, List<Field> fields) {
+        this(relation, fields, List.of());
+    }
+
     public List<Column> getFieldColumns() {
         return fields.stream().map(Field::column).toList();
     }
@@ -28,7 +37,11 @@ public record BoundQuery(Relation relation, List<Field> fields) {
                     Objects.requireNonNull(copies.get(field.column())),
                     geometry == null ? null : geometry.mapComponents(value -> Scalars.substitute(value, copies))));
         }
-        return new BoundQuery(Relations.rename(relation, copies), copiedFields);
+        List<Ordering> copiedOrder = order.stream()
+                .map(key -> new Ordering(
+                        Objects.requireNonNull(copies.get(key.column())), key.descending(), key.nullsFirst()))
+                .toList();
+        return new BoundQuery(Relations.rename(relation, copies), copiedFields, copiedOrder);
     }
 
     /** Gives the leading fields the names in a column list. */
@@ -42,6 +55,6 @@ public record BoundQuery(Relation relation, List<Field> fields) {
         for (int index = 0; index < names.size(); index++) {
             renamed.set(index, fields.get(index).withName(((SqlIdentifier) names.get(index)).getSimple()));
         }
-        return new BoundQuery(relation, renamed);
+        return new BoundQuery(relation, renamed, order);
     }
 }

@@ -110,7 +110,8 @@ final class FromBinder {
                 table.relation(),
                 table.fields().stream()
                         .map(field -> field.withQualifier(alias.names))
-                        .toList());
+                        .toList(),
+                table.order());
     }
 
     private static void checkDistinctNames(SqlNode node, List<Field> left, List<Field> right) {

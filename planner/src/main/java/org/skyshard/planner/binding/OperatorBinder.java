@@ -96,14 +96,15 @@ final class OperatorBinder {
     private Scalar bindByName(SqlCall call) {
         String name = call.getOperator().getName();
         return switch (name) {
-            case "SUBSTRING", "POSITION" -> ScalarFunctions.bindCall(name, expressions.bindAll(call.getOperandList()));
+            case "SUBSTRING" -> ScalarFunctions.bindCall(name, expressions.bindAll(call.getOperandList()));
             case "&" -> ScalarFunctions.bindCall("BIT_AND", expressions.bindAll(call.getOperandList()));
             case "||" ->
                 Scalars.apply(
                         Function.CONCAT,
                         Scalars.cast(expressions.bind(call.operand(0)), ValueType.VARCHAR),
                         Scalars.cast(expressions.bind(call.operand(1)), ValueType.VARCHAR));
-            case "^" -> throw new InvalidCallException("the operator ^ is not supported; use POWER or BIT_XOR");
+            // TokenAdapter gives | the token of ^.
+            case "^" -> ScalarFunctions.bindCall("BIT_OR", expressions.bindAll(call.getOperandList()));
             default -> throw new InvalidCallException(name + " is not supported here");
         };
     }

@@ -101,7 +101,8 @@ public final class QueryBinder {
             }
             BoundQuery query =
                     bindQuery(item.query, scope).renameFields(item.columnList == null ? List.of() : item.columnList);
-            BoundQuery table = new BoundQuery(Determinism.makeRepeatable(query.relation()), query.fields());
+            BoundQuery table =
+                    new BoundQuery(Determinism.makeRepeatable(query.relation()), query.fields(), query.order());
             if (scope.commonTables.put(Scope.normalizeName(item.name.getSimple()), table) != null) {
                 throw SqlErrors.create(item.name, "WITH query " + item.name + " is defined twice");
             }

@@ -32,11 +32,15 @@ final class SelectBinder {
     private final Scope scope;
     private final ExpressionBinder expressions;
     private final RelationBuilder input;
+    private final List<WindowBinder.SortExpression> inheritedOrder;
 
     private SelectBinder(QueryBinder queries, BoundQuery from, Scope parent) {
         this.scope = new Scope(parent, from.fields());
         this.expressions = new ExpressionBinder(queries, scope);
         this.input = new RelationBuilder(scope, from.relation());
+        this.inheritedOrder = from.order().stream()
+                .map(key -> new WindowBinder.SortExpression(key.column(), key.descending(), key.nullsFirst()))
+                .toList();
     }
 
     static BoundQuery bindSelect(QueryBinder queries, SqlSelect select, Suffix suffix, Scope parent) {
@@ -57,7 +61,7 @@ final class SelectBinder {
         List<SelectList.Output> outputs =
                 selectList.getItems().stream().map(selectList::bindItem).toList();
         List<WindowBinder.SortExpression> order = binder.bindOrder(Clause.SET_ORDER_BY, suffix, selectList, outputs);
-        return buildOutput(binder.input, outputs, null, order, suffix);
+        return buildOutput(binder.input, outputs, null, order.isEmpty() ? binder.inheritedOrder : order, suffix);
     }
 
     private BoundQuery bindClauses(SqlSelect select, Suffix suffix) {
@@ -85,7 +89,9 @@ final class SelectBinder {
         builder.addFilter(having);
         WindowBinder.addWindows(scope, builder);
         builder.addFilter(qualify);
-        return buildOutput(builder, outputs, select.isDistinct() ? select : null, order, suffix);
+        boolean inheritsOrder = order.isEmpty() && !aggregated && !select.isDistinct();
+        return buildOutput(
+                builder, outputs, select.isDistinct() ? select : null, inheritsOrder ? inheritedOrder : order, suffix);
     }
 
     private List<WindowBinder.SortExpression> bindOrder(
@@ -152,6 +158,6 @@ final class SelectBinder {
         Relation.Sort sort =
                 new Relation.Sort(relation, List.copyOf(orderings.values()), suffix.limit(), suffix.offset());
         boolean sorted = sort.removesRows() || (suffix.atRoot() && !orderings.isEmpty());
-        return new BoundQuery(sorted ? sort : relation, fields);
+        return new BoundQuery(sorted ? sort : relation, fields, sort.order());
     }
 }

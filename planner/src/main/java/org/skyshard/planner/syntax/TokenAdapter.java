@@ -3,7 +3,9 @@ package org.skyshard.planner.syntax;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ALL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AND;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.BETWEEN;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CARET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_END;
@@ -18,6 +20,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GROUPS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ILIKE;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INTERSECT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LIKE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LIMIT;
@@ -28,6 +31,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OFFSET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OR;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ORDER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PLUS;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.POSITION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ROWS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SELECT;
@@ -35,7 +39,9 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SLASH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.STAR;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VERTICAL_BAR;
 
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,7 +72,7 @@ final class TokenAdapter {
         while (index < input.size()) {
             index += adaptToken(index);
         }
-        return ConnectiveGrouping.groupOperands(output);
+        return ConnectiveGrouping.groupOperands(ClauseCompletion.completeClauses(output));
     }
 
     Set<SqlParserPos> getGroupsFrames() {
@@ -76,7 +82,7 @@ final class TokenAdapter {
     /** Returns the number of tokens consumed. */
     private int adaptToken(int index) {
         Token token = input.get(index);
-        if (Keywords.isWord(token) && !Keywords.isKeyword(input, index, owners.isEmpty() ? EOF : owners.getFirst())) {
+        if (Keywords.isWord(token) && !Keywords.isKeyword(input, index, getOwner())) {
             token.kind = IDENTIFIER;
         }
         output.add(token);
@@ -84,7 +90,25 @@ final class TokenAdapter {
             case SELECT -> {
                 return 1 + adaptTop(index + 1);
             }
-            case LPAREN -> owners.push(Keywords.getKind(input, index - 1));
+            case LPAREN -> {
+                owners.push(Keywords.getKind(input, index - 1));
+                if (owners.getFirst() == POSITION) {
+                    // As an ordinary function, POSITION accepts any expression before IN.
+                    input.get(index - 1).kind = IDENTIFIER;
+                }
+            }
+            case IN -> token.kind = getOwner() == POSITION ? COMMA : IN;
+            case AS -> {
+                return 1 + countMaterializationTokens(index + 1);
+            }
+            // The grammar has no bitwise OR, so it borrows the token of XOR, which other systems read as a power.
+            case VERTICAL_BAR -> token.kind = CARET;
+            case CARET ->
+                throw SqlErrors.create(
+                        token.beginLine, token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
+            case UNSIGNED_INTEGER_LITERAL -> {
+                return 1 + adaptNumberSuffix(token, input.get(index + 1));
+            }
             case RPAREN -> owners.poll();
             case CASE -> caseDepth++;
             case END -> caseDepth--;
@@ -105,6 +129,32 @@ final class TokenAdapter {
             default -> {}
         }
         QueryLimits.NESTING.check(owners.size() + caseDepth);
+        return 1;
+    }
+
+    private int getOwner() {
+        return owners.isEmpty() ? EOF : owners.getFirst();
+    }
+
+    /** Counts the tokens of {@code [NOT] MATERIALIZED} before a WITH query, a hint that changes no result. */
+    private int countMaterializationTokens(int index) {
+        int count = Keywords.getKind(input, index) == NOT ? 2 : 1;
+        return Keywords.getKind(input, index + count) == LPAREN
+                        && Keywords.getKind(input, index + count + 1) != IDENTIFIER
+                        && input.get(index + count - 1).image.equalsIgnoreCase("MATERIALIZED")
+                ? count
+                : 0;
+    }
+
+    /** Reads {@code 0x1F} as a number instead of as 0 with an alias; returns the number of further tokens consumed. */
+    private static int adaptNumberSuffix(Token number, Token next) {
+        if (next.kind != IDENTIFIER || next.beginLine != number.endLine || next.beginColumn != number.endColumn + 1) {
+            return 0;
+        }
+        if (!number.image.equals("0") || !next.image.matches("[xX]\\p{XDigit}{1,31}")) {
+            throw SqlErrors.createSyntaxError(next);
+        }
+        number.image = new BigInteger(next.image.substring(1), 16).toString();
         return 1;
     }
 
