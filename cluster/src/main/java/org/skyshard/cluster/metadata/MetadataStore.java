@@ -10,7 +10,7 @@ import org.skyshard.cluster.Subscription;
  *
  * <p>Writes are linearizable and durable on a quorum when they return. Reads see this client's own writes, but may miss
  * the latest writes of others unless {@link #awaitWriteBarrier} precedes them. Each method waits a few seconds for a
- * connection and then fails with UNAVAILABLE. Keep a directory under 10,000 children. The paths {@code /nodes},
+ * connection and then fails with UNAVAILABLE. Keep a directory under 10,000 children. The paths {@code /barrier}, {@code /nodes},
  * {@code /releases} and {@code /cluster} belong to this module.
  */
 public interface MetadataStore {

@@ -12,10 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.ConnectionState;
-import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -23,12 +20,9 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.PathUtils;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.common.ErrorCode;
@@ -36,56 +30,27 @@ import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * {@link MetadataStore} over ZooKeeper. Curator replaces expired sessions; operations use the plain client, because
- * Curator would resend a commit whose outcome is unknown.
- */
+/** {@link MetadataStore} over ZooKeeper. */
 public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(6);
 
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
-    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final String BARRIER_PATH = "/barrier";
     private static final int OPERATION_OVERHEAD_BYTES = 64;
     private static final int READ_BATCH_SIZE = 500;
     private static final byte[] NO_DATA = {};
 
-    @FunctionalInterface
-    private interface Request<T> {
-        T send(ZooKeeper client) throws KeeperException, InterruptedException;
-    }
-
-    private final String addresses;
-    private final CuratorFramework curator;
+    private final ZooKeeperSession session;
     private final List<Runnable> connectionListeners = new CopyOnWriteArrayList<>();
     private final List<SubtreeWatch> watches = new CopyOnWriteArrayList<>();
-    private volatile boolean closed;
 
     /** Starts connecting in the background to the comma-separated {@code host:port} addresses. */
     public ZooKeeperStore(String addresses, Duration sessionTimeout, @Nullable NodeCredentials credentials) {
-        this.addresses = addresses;
-        MemberAddress.parseAddresses(addresses);
-        ZKClientConfig configuration = new ZKClientConfig();
-        configuration.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-        if (credentials != null) {
-            configuration.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
-            configuration.setProperty(
-                    ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
-            credentials.createZooKeeperProperties("zookeeper.ssl.").forEach(configuration::setProperty);
-        }
-        curator = CuratorFrameworkFactory.builder()
-                .connectString(addresses)
-                .ensembleTracker(false)
-                .sessionTimeoutMs((int) sessionTimeout.toMillis())
-                .connectionTimeoutMs((int) sessionTimeout.toMillis())
-                .retryPolicy(new RetryNTimes(0, 0))
-                .zkClientConfig(configuration)
-                .build();
-        curator.getConnectionStateListenable().addListener((_, state) -> reportConnectionState(state));
-        curator.start();
+        session = new ZooKeeperSession(addresses, sessionTimeout, credentials, this::reportConnectionState);
     }
 
     public boolean isConnected() {
-        return !closed && curator.getZookeeperClient().isConnected();
+        return session.isConnected();
     }
 
     /** Calls {@code listener}, which must not block, after each connection and disconnection. */
@@ -96,7 +61,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public Optional<VersionedValue> getValue(String path) {
-        return sendIdempotent(client -> {
+        return session.sendIdempotent(client -> {
             try {
                 Stat stat = new Stat();
                 byte[] data = client.getData(path, false, stat);
@@ -109,7 +74,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public List<String> listChildren(String path) {
-        return sendIdempotent(client -> {
+        return session.sendIdempotent(client -> {
             try {
                 return ImmutableList.sortedCopyOf(client.getChildren(path, false));
             } catch (KeeperException.NoNodeException _) {
@@ -120,7 +85,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     /** Returns a number that changes whenever a child of {@code path} is created or deleted. */
     public long getChildrenVersion(String path) {
-        return sendIdempotent(client -> Optional.ofNullable(client.exists(path, false))
+        return session.sendIdempotent(client -> Optional.ofNullable(client.exists(path, false))
                 .map(Stat::getPzxid)
                 .orElse(0L));
     }
@@ -131,7 +96,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 .map(name -> Op.getData(path + "/" + name))
                 .toList();
         return Lists.partition(reads, READ_BATCH_SIZE).stream()
-                .flatMap(batch -> sendIdempotent(client -> client.multi(batch)).stream())
+                .flatMap(batch -> session.sendIdempotent(client -> client.multi(batch)).stream())
                 .filter(OpResult.GetDataResult.class::isInstance)
                 .map(result -> ((OpResult.GetDataResult) result).getData())
                 .toList();
@@ -144,9 +109,8 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 operations.stream().map(ZooKeeperStore::convertOperation).toList();
         int lastMissingParentIndex = -1;
         while (!transaction.isEmpty()) {
-            ZooKeeper client = awaitClient();
             try {
-                client.multi(transaction);
+                session.sendOnce(client -> client.multi(transaction));
                 return;
             } catch (InterruptedException interruption) {
                 Thread.currentThread().interrupt();
@@ -168,7 +132,15 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public void awaitWriteBarrier() {
-        sendIdempotent(client -> client.setData("/", NO_DATA, MetadataOperation.ANY_VERSION));
+        session.sendIdempotent(client -> {
+            try {
+                client.setData(BARRIER_PATH, NO_DATA, MetadataOperation.ANY_VERSION);
+            } catch (KeeperException.NoNodeException _) {
+                // If another client wins this race, the request is retried.
+                client.create(BARRIER_PATH, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            }
+            return BARRIER_PATH;
+        });
     }
 
     @Override
@@ -176,7 +148,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         SubtreeWatch watch = new SubtreeWatch(
                 path,
                 listener,
-                watcher -> sendIdempotent(client -> {
+                watcher -> session.sendIdempotent(client -> {
                     client.addWatch(path, watcher, AddWatchMode.PERSISTENT_RECURSIVE);
                     return path;
                 }));
@@ -185,9 +157,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         return () -> {
             if (watches.remove(watch)) {
                 watch.close();
-                if (isConnected()) {
-                    getClient().removeWatches(path, watch, Watcher.WatcherType.Any, true, (_, _, _) -> {}, null);
-                }
+                removeWatch(path, watch);
             }
         };
     }
@@ -202,7 +172,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
      * {@code isReplaceable} accepts its data.
      */
     public Subscription createEphemeral(String path, byte[] data, Predicate<byte[]> isReplaceable) {
-        long sessionId = sendIdempotent(client -> {
+        long sessionId = session.sendIdempotent(client -> {
             Op create = Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
             while (true) {
                 try {
@@ -232,14 +202,22 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     /** Ends the session, which deletes its ephemeral entries at once. */
     @Override
     public void close() {
-        closed = true;
         watches.forEach(SubtreeWatch::close);
-        curator.close();
+        session.close();
+    }
+
+    private void removeWatch(String path, SubtreeWatch watch) {
+        if (isConnected()) {
+            session.sendIdempotent(client -> {
+                client.removeWatches(path, watch, Watcher.WatcherType.Any, true, (_, _, _) -> {}, null);
+                return path;
+            });
+        }
     }
 
     private void deleteEphemeral(String path, long sessionId) {
         try {
-            sendIdempotent(client -> {
+            session.sendIdempotent(client -> {
                 Stat stat = client.exists(path, false);
                 if (stat != null && stat.getEphemeralOwner() == sessionId && client.getSessionId() == sessionId) {
                     client.delete(path, MetadataOperation.ANY_VERSION);
@@ -275,48 +253,13 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
             }
         }
         for (String ancestor : ancestors) {
-            sendIdempotent(client -> {
+            session.sendIdempotent(client -> {
                 try {
                     return client.create(ancestor, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
                 } catch (KeeperException.NodeExistsException _) {
                     return ancestor;
                 }
             });
-        }
-    }
-
-    private <T> T sendIdempotent(Request<T> request) {
-        long deadlineNanos = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return request.send(awaitClient());
-            } catch (InterruptedException interruption) {
-                throw Concurrency.restoreInterrupt(interruption);
-            } catch (KeeperException failure) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new SkyshardException(
-                            ErrorCode.UNAVAILABLE, "metadata request failed: " + failure.getMessage(), failure);
-                }
-                Concurrency.sleepFor(Duration.ofMillis(50));
-            }
-        }
-    }
-
-    private ZooKeeper awaitClient() {
-        if (!Concurrency.waitUntil(() -> closed || isConnected(), CONNECTION_TIMEOUT) || closed) {
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE,
-                    "no metadata quorum is reachable at " + addresses + "; see 'skyshard metadata status'");
-        }
-        return getClient();
-    }
-
-    private ZooKeeper getClient() {
-        try {
-            return curator.getZookeeperClient().getZooKeeper();
-        } catch (Exception failure) {
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE, "cannot connect to the metadata store: " + failure.getMessage(), failure);
         }
     }
 

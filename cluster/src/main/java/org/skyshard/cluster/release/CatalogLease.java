@@ -1,11 +1,20 @@
 package org.skyshard.cluster.release;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.skyshard.cluster.BackgroundTask;
@@ -23,6 +32,9 @@ import org.skyshard.common.SkyshardException;
  *
  * <p>A renewal is one commit that checks the catalog version and records it, so after a catalog change every lease
  * either acknowledges the change or runs out. Validity is measured on the monotonic clock from before the commit.
+ *
+ * <p>The renewal thread shares no lock with queries. Under overload a virtual thread can wait for a carrier for longer
+ * than the lease lasts, and so would any thread queued behind it.
  */
 final class CatalogLease implements AutoCloseable {
     private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(8);
@@ -34,14 +46,18 @@ final class CatalogLease implements AutoCloseable {
     private final Runnable changeListener;
     private final BackgroundTask renewal;
     private final Subscription watch;
+    private final Map<String, AtomicInteger> pinCountsByHash = new ConcurrentHashMap<>();
 
-    /** Guarded by this. */
-    private final Multiset<String> pinnedHashes = HashMultiset.create();
+    /** Completed by the first successful renewal that starts after the future was read. */
+    private final AtomicReference<CompletableFuture<Boolean>> nextRenewal =
+            new AtomicReference<>(new CompletableFuture<>());
 
-    /** Written while holding this. */
+    /** The futures of the attempts since the last success. Older ones are evicted, as their callers have timed out. */
+    private final Collection<CompletableFuture<Boolean>> pendingRenewals = EvictingQueue.create(1000);
+
     private volatile CatalogSnapshot snapshot;
 
-    /** The start of the last successful renewal; written while holding this. */
+    /** The start of the last successful renewal. */
     private volatile long renewedNanos;
 
     /** Used by the renewal thread only. A path is never reused, because its version would start again at 0. */
@@ -56,7 +72,7 @@ final class CatalogLease implements AutoCloseable {
         snapshot = store.readCatalog();
         renewedNanos = System.nanoTime() - duration.toNanos();
         leasePath = createLeasePath(nodeId);
-        renewal = new BackgroundTask("release-lease", duration.dividedBy(5), this::renewLease);
+        renewal = new BackgroundTask("release-lease", duration.dividedBy(5), this::renewAndNotify);
         watch = metadata.watchSubtree(CatalogStore.CATALOG_PATH, _ -> renewal.requestRun());
         renewal.start();
         renewal.requestRun();
@@ -68,40 +84,45 @@ final class CatalogLease implements AutoCloseable {
 
     /** Returns whether no publish or drop can have taken effect that the cached catalog does not include. */
     boolean isAuthoritative() {
-        return System.nanoTime() - renewedNanos < duration.toNanos()
-                && snapshot.catalog().getSwitchId() == 0;
+        long renewed = renewedNanos;
+        return snapshot.catalog().getSwitchId() == 0 && System.nanoTime() - renewed < duration.toNanos();
     }
 
     /**
      * Waits for a renewal that starts after this call, after which the cache includes every earlier change. Concurrent
      * callers share one renewal. Returns false after a timeout.
      */
-    synchronized boolean awaitRenewal() {
-        long requestNanos = System.nanoTime();
+    boolean awaitRenewal() {
+        CompletableFuture<Boolean> renewed = nextRenewal.get();
         renewal.requestRun();
         try {
-            while (renewedNanos - requestNanos < 0) {
-                long remainingNanos = requestNanos + RENEWAL_TIMEOUT.toNanos() - System.nanoTime();
-                if (remainingNanos <= 0) {
-                    return false;
-                }
-                TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-            }
-            return true;
+            return renewed.get(RENEWAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException _) {
+            return false;
         } catch (InterruptedException interruption) {
             throw Concurrency.restoreInterrupt(interruption);
         }
     }
 
-    /** Selects and pins a release atomically with respect to the acknowledgment of a drop. */
-    synchronized Optional<ReleaseRecord> addPin(Function<CatalogSnapshot, Optional<ReleaseRecord>> selector) {
-        Optional<ReleaseRecord> release = selector.apply(snapshot);
-        release.ifPresent(found -> pinnedHashes.add(found.getManifestHash()));
-        return release;
+    /**
+     * Selects and pins a release. A renewal reads the counts after it has replaced the snapshot, and this method reads
+     * the snapshot again after it has raised the count, so a drop is never acknowledged without the pin.
+     */
+    Optional<ReleaseRecord> addPin(Function<CatalogSnapshot, Optional<ReleaseRecord>> selector) {
+        while (true) {
+            CatalogSnapshot selectedFrom = snapshot;
+            Optional<ReleaseRecord> release = selector.apply(selectedFrom);
+            release.ifPresent(found -> getPinCount(found.getManifestHash()).incrementAndGet());
+            if (snapshot == selectedFrom) {
+                return release;
+            }
+            release.ifPresent(found -> removePin(found.getManifestHash()));
+        }
     }
 
-    synchronized void removePin(String manifestHash) {
-        if (pinnedHashes.remove(manifestHash, 1) == 1 && listDroppingHashes().anyMatch(manifestHash::equals)) {
+    void removePin(String manifestHash) {
+        if (getPinCount(manifestHash).decrementAndGet() == 0
+                && listDroppingHashes().anyMatch(manifestHash::equals)) {
             renewal.requestRun();
         }
     }
@@ -110,9 +131,7 @@ final class CatalogLease implements AutoCloseable {
     public void close() {
         watch.close();
         renewal.close();
-        synchronized (this) {
-            renewedNanos = System.nanoTime() - duration.toNanos();
-        }
+        renewedNanos = System.nanoTime() - duration.toNanos();
     }
 
     /** Deletes the closed lease, so that no publish waits for its expiry. */
@@ -128,38 +147,51 @@ final class CatalogLease implements AutoCloseable {
         return LeaseTable.LEASES_PATH + "/" + nodeId + "-" + UUID.randomUUID();
     }
 
+    private AtomicInteger getPinCount(String manifestHash) {
+        AtomicInteger count = pinCountsByHash.get(manifestHash);
+        return count != null ? count : pinCountsByHash.computeIfAbsent(manifestHash, _ -> new AtomicInteger());
+    }
+
     private Stream<String> listDroppingHashes() {
         return snapshot.listCompleteReleases().stream()
                 .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.DROPPING)
                 .map(ReleaseRecord::getManifestHash);
     }
 
-    private synchronized LeaseRecord createLeaseRecord() {
-        return LeaseRecord.newBuilder()
-                .setCatalogVersion(snapshot.version())
-                .setDurationMillis(duration.toMillis())
-                .addAllPinnedHashes(
-                        listDroppingHashes().filter(pinnedHashes::contains).toList())
-                .build();
+    private void renewAndNotify() {
+        pendingRenewals.add(requireNonNull(nextRenewal.getAndSet(new CompletableFuture<>())));
+        renewLease();
+        pendingRenewals.forEach(pending -> pending.complete(true));
+        pendingRenewals.clear();
     }
 
     private void renewLease() {
         boolean leaseExists = true;
         while (true) {
             long startNanos = System.nanoTime();
-            LeaseRecord lease = createLeaseRecord();
+            int version = snapshot.version();
+            byte[] lease = LeaseRecord.newBuilder()
+                    .setCatalogVersion(version)
+                    .setDurationMillis(duration.toMillis())
+                    .addAllPinnedHashes(listDroppingHashes()
+                            .filter(hash -> pinCountsByHash
+                                            .getOrDefault(hash, new AtomicInteger())
+                                            .get()
+                                    > 0)
+                            .toList())
+                    .build()
+                    .toByteArray();
             try {
                 metadata.commit(
-                        new MetadataOperation.Check(CatalogStore.CATALOG_PATH, lease.getCatalogVersion()),
+                        new MetadataOperation.Check(CatalogStore.CATALOG_PATH, version),
                         leaseExists
-                                ? new MetadataOperation.Update(
-                                        leasePath, lease.toByteArray(), MetadataOperation.ANY_VERSION)
-                                : new MetadataOperation.Create(leasePath, lease.toByteArray()));
-                recordRenewal(startNanos);
+                                ? new MetadataOperation.Update(leasePath, lease, MetadataOperation.ANY_VERSION)
+                                : new MetadataOperation.Create(leasePath, lease));
+                renewedNanos = startNanos;
                 return;
             } catch (CommitConflictException conflict) {
                 if (conflict.getOperationIndex() == 0) {
-                    installSnapshot(store.readCatalog());
+                    snapshot = store.readCatalog();
                     changeListener.run();
                 } else {
                     leasePath = createLeasePath(nodeId);
@@ -167,14 +199,5 @@ final class CatalogLease implements AutoCloseable {
                 }
             }
         }
-    }
-
-    private synchronized void installSnapshot(CatalogSnapshot latest) {
-        snapshot = latest;
-    }
-
-    private synchronized void recordRenewal(long startNanos) {
-        renewedNanos = startNanos;
-        notifyAll();
     }
 }

@@ -1,0 +1,135 @@
+package org.skyshard.cluster.metadata;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.state.ConnectionState;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * A connection to ZooKeeper. Curator replaces expired sessions; requests use the plain client, because Curator would
+ * resend a commit whose outcome is unknown. Thread-safe.
+ *
+ * <p>Virtual threads never call the client. Its heartbeat thread shares locks with callers, and behind a virtual thread
+ * that waits for a carrier it would stall until the session of an overloaded node expired.
+ */
+final class ZooKeeperSession implements AutoCloseable {
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_REQUEST_THREADS = 64;
+
+    @FunctionalInterface
+    interface Request<T> {
+        T send(ZooKeeper client) throws KeeperException, InterruptedException;
+    }
+
+    private final String addresses;
+    private final CuratorFramework curator;
+    private final ForkJoinPool requestThreads =
+            new ForkJoinPool(MAX_REQUEST_THREADS, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private volatile boolean closed;
+
+    ZooKeeperSession(
+            String addresses,
+            Duration sessionTimeout,
+            @Nullable NodeCredentials credentials,
+            Consumer<ConnectionState> stateListener) {
+        this.addresses = addresses;
+        MemberAddress.parseAddresses(addresses);
+        ZKClientConfig configuration = new ZKClientConfig();
+        configuration.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        if (credentials != null) {
+            configuration.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+            configuration.setProperty(
+                    ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
+            credentials.createZooKeeperProperties("zookeeper.ssl.").forEach(configuration::setProperty);
+        }
+        curator = CuratorFrameworkFactory.builder()
+                .connectString(addresses)
+                .ensembleTracker(false)
+                .sessionTimeoutMs((int) sessionTimeout.toMillis())
+                .connectionTimeoutMs((int) sessionTimeout.toMillis())
+                .retryPolicy(new RetryNTimes(0, 0))
+                .zkClientConfig(configuration)
+                .build();
+        curator.getConnectionStateListenable().addListener((_, state) -> stateListener.accept(state));
+        curator.start();
+    }
+
+    boolean isConnected() {
+        return !closed && curator.getZookeeperClient().isConnected();
+    }
+
+    /** Sends a request at most once. A {@link SkyshardException} of this method means that it was not sent. */
+    <T> T sendOnce(Request<T> request) throws KeeperException, InterruptedException {
+        if (!Concurrency.waitUntil(() -> closed || isConnected(), CONNECTION_TIMEOUT) || closed) {
+            throw createUnavailableException(null);
+        }
+        if (!Thread.currentThread().isVirtual()) {
+            return request.send(getClient());
+        }
+        FutureTask<T> task = new FutureTask<>(() -> request.send(getClient()));
+        requestThreads.execute(task);
+        try {
+            // After an interruption the request could otherwise be sent later than the caller's next one.
+            return Uninterruptibles.getUninterruptibly(task);
+        } catch (ExecutionException failure) {
+            if (failure.getCause() instanceof KeeperException keeperException) {
+                throw keeperException;
+            }
+            throw SkyshardException.classify(failure);
+        }
+    }
+
+    /** Sends a request that may be repeated, retrying for a few seconds. */
+    <T> T sendIdempotent(Request<T> request) {
+        long deadlineNanos = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return sendOnce(request);
+            } catch (InterruptedException interruption) {
+                throw Concurrency.restoreInterrupt(interruption);
+            } catch (KeeperException failure) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw createUnavailableException(failure);
+                }
+                Concurrency.sleepFor(Duration.ofMillis(50));
+            }
+        }
+    }
+
+    /** The request threads end by themselves once they are idle. */
+    @Override
+    public void close() {
+        closed = true;
+        curator.close();
+    }
+
+    private ZooKeeper getClient() {
+        try {
+            return curator.getZookeeperClient().getZooKeeper();
+        } catch (Exception failure) {
+            throw createUnavailableException(failure);
+        }
+    }
+
+    private SkyshardException createUnavailableException(@Nullable Exception cause) {
+        return new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "no metadata quorum is reachable at " + addresses
+                        + (cause == null ? "" : " (" + cause.getMessage() + ")") + "; see 'skyshard metadata status'",
+                cause);
+    }
+}
