@@ -61,7 +61,7 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows) {
     /** Returns the table's group of each bitmap. Several codes may have the same string, and so the same group. */
     int[] insertKeys(RowBatch batch, List<Integer> keyColumns, CachedGroupTable table) {
         int[] groups = new int[bitmaps.size()];
-        table.insertRows(RowCopier.viewColumns(batch, keyColumns), sampleRows, groups.length, groups);
+        table.insertUnorderedRows(RowCopier.viewColumns(batch, keyColumns), sampleRows, groups.length, groups);
         return groups;
     }
 

@@ -2,6 +2,8 @@ package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.plan.AggregateCall;
@@ -11,6 +13,8 @@ final class CountAccumulator implements Accumulator {
     private static final long[] EMPTY = {};
 
     private long[] counts = EMPTY;
+    /** If present, these counts are part of the state too: see {@link Grouping#shareCounts}. */
+    private @Nullable CountAccumulator sharedCounts;
 
     @Override
     public void resize(int groupCapacity) {
@@ -25,8 +29,29 @@ final class CountAccumulator implements Accumulator {
         addPositions(grouping, valid);
     }
 
+    /** Adds to each group's count the number of its positions that are set in {@code valid}. */
     void addPositions(Grouping grouping, long[] valid) {
-        grouping.addCounts(valid, counts);
+        if (grouping.getCount() == 0) {
+            return;
+        }
+        if (grouping.hasRuns()) {
+            addRuns(grouping, new BitRanks(valid, grouping.getCount()));
+            return;
+        }
+        if (grouping.getSharedCounts() == null) {
+            addAllPositions(grouping);
+        } else {
+            sharedCounts = grouping.getSharedCounts();
+        }
+        subtractInvalidPositions(grouping.getGroupIds(), grouping.getCount(), valid);
+    }
+
+    void addAllPositions(Grouping grouping) {
+        int[] groupIds = grouping.getGroupIds();
+        long[] output = counts;
+        for (int i = 0, count = grouping.getCount(); i < count; i++) {
+            output[groupIds[i]]++;
+        }
     }
 
     @Override
@@ -38,7 +63,7 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public void writeState(int group, StateWriter output) {
-        output.writeCount(counts[group]);
+        output.writeCount(getCount(group));
     }
 
     @Override
@@ -52,23 +77,37 @@ final class CountAccumulator implements Accumulator {
     }
 
     long getCount(int group) {
-        return counts[group];
+        return counts[group] + (sharedCounts == null ? 0 : sharedCounts.counts[group]);
     }
 
     long[] gatherCounts(int[] groups, int count) {
         long[] gathered = new long[count];
         for (int i = 0; i < count; i++) {
-            gathered[i] = counts[groups[i]];
+            gathered[i] = getCount(groups[i]);
         }
         return gathered;
-    }
-
-    WideNumbers gatherWideCounts(int[] groups, int count) {
-        return WideNumbers.gatherLimbs(new long[][] {counts}, 0, groups, count);
     }
 
     @Override
     public long getRetainedBytes() {
         return 8L * counts.length;
+    }
+
+    private void addRuns(Grouping grouping, BitRanks ranks) {
+        int[] starts = grouping.getRunStarts();
+        int[] ends = grouping.getRunEnds();
+        int[] groups = grouping.getRunGroups();
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            counts[groups[run]] += ranks.countBefore(ends[run]) - ranks.countBefore(starts[run]);
+        }
+    }
+
+    private void subtractInvalidPositions(int[] groupIds, int count, long[] valid) {
+        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
+            long invalid = ~valid[word] & -1L >>> Math.max(0, (word + 1 << 6) - count);
+            for (; invalid != 0; invalid &= invalid - 1) {
+                counts[groupIds[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
+            }
+        }
     }
 }

@@ -139,7 +139,7 @@ final class DistinctAccumulator implements Accumulator {
         delegate.addRows(
                 batch.columns().subList(0, argumentTypes.size()),
                 newRows,
-                Grouping.createFromIds(newGroups, newCount, capacity),
+                Grouping.createFromIds(newGroups, newCount),
                 newRows.createValidBitmap());
         entryIndex = null;
     }

@@ -13,27 +13,26 @@ import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
-import org.skyshard.executor.spill.RowCopier;
 
 /** A hash table of groups with their accumulators, in memory. */
 final class GroupStates {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
-    /** The mean rows of a group in a batch from which sorting them into runs can pay. */
-    private static final int MINIMUM_SORTED_GROUP_SIZE = 16;
 
     private final AggregateLayout layout;
     private final CachedGroupTable table;
     private final Accumulator[] accumulators;
-    private int[] groupIds = new int[0];
-    private int[] groupedRows = new int[0];
+    private final CountAccumulator sharedCounts = new CountAccumulator();
+    private final GroupAssigner assigner;
     private int capacity = 1;
     private long rowCount;
 
     GroupStates(AggregateLayout layout) {
         this.layout = layout;
         table = new CachedGroupTable(layout.getKeyTypes());
+        assigner = new GroupAssigner(layout, table);
         accumulators = new Accumulator[layout.getStates().size()];
         Arrays.setAll(accumulators, index -> layout.getStates().get(index).createAccumulator(capacity));
+        sharedCounts.resize(capacity);
     }
 
     /** Without keys there is always one group. */
@@ -47,7 +46,7 @@ final class GroupStates {
     }
 
     long getRetainedBytes() {
-        long bytes = table.getRetainedBytes();
+        long bytes = table.getRetainedBytes() + sharedCounts.getRetainedBytes();
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.getRetainedBytes();
         }
@@ -55,31 +54,14 @@ final class GroupStates {
     }
 
     void addRows(RowBatch batch) {
-        int count = batch.getSelection().getCount();
-        rowCount += count;
-        if (layout.getKeyCount() == 0) {
-            InputRows rows = InputRows.createForRuns(batch);
-            addRows(batch, rows, Grouping.createSingleGroup(rows.getCount()));
-            return;
+        rowCount += batch.getSelection().getCount();
+        GroupAssigner.Assignment assignment = assigner.assignGroups(batch);
+        reserveGroups();
+        if (accumulators.length > 0) {
+            assignment.grouping().shareCounts(sharedCounts);
         }
-        CodeBitmaps codes = layout.readsArguments() ? CodeBitmaps.divideRows(batch, layout.getKeyColumns()) : null;
-        if (codes != null) {
-            int[] groups = codes.insertKeys(batch, layout.getKeyColumns(), table);
-            reserveCapacity(count);
-            Segments segments = codes.concatenateRows(groupedRows);
-            addRows(batch, InputRows.createFromList(groupedRows, count), Grouping.createFromSegments(segments, groups));
-            return;
-        }
-        assignGroups(batch, layout.getKeyColumns());
-        int groupCount = table.getGroupCount();
-        if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
-            Segments segments =
-                    Segments.sortByIds(batch.getSelection().getRows(), groupIds, count, groupCount, groupedRows);
-            Grouping grouping = Grouping.createFromSegments(segments, Indexes.createSequence(0, groupCount));
-            addRows(batch, InputRows.createFromList(groupedRows, count), grouping);
-        } else {
-            InputRows rows = InputRows.createFromSelection(batch.getSelection(), batch.getRowCount());
-            addRows(batch, rows, Grouping.createFromIds(groupIds, count, groupCount));
+        for (int state = 0; state < accumulators.length; state++) {
+            layout.getStates().get(state).addRows(accumulators[state], batch, assignment.rows(), assignment.grouping());
         }
     }
 
@@ -89,7 +71,8 @@ final class GroupStates {
         rowCount += count;
         List<Integer> keyColumns =
                 IntStream.range(0, layout.getKeyCount()).boxed().toList();
-        assignGroups(batch, keyColumns);
+        int[] groupIds = assigner.insertRows(batch, keyColumns);
+        reserveGroups();
         int[] indexes = batch.getSelection().getRows();
         for (int state = 0; state < accumulators.length; state++) {
             int column = layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex();
@@ -140,30 +123,13 @@ final class GroupStates {
         }
     }
 
-    private void addRows(RowBatch batch, InputRows rows, Grouping grouping) {
-        for (int state = 0; state < accumulators.length; state++) {
-            layout.getStates().get(state).addRows(accumulators[state], batch, rows, grouping);
-        }
-    }
-
-    private void assignGroups(RowBatch batch, List<Integer> keyColumns) {
-        Selection selection = batch.getSelection();
-        reserveCapacity(selection.getCount());
-        table.insertRows(RowCopier.viewColumns(batch, keyColumns), selection.getRows(), selection.getCount(), groupIds);
-        reserveCapacity(0);
-    }
-
-    /** Makes room for the rows of a batch, and for the table's groups. */
-    private void reserveCapacity(int batchRowCount) {
-        if (groupIds.length < batchRowCount) {
-            groupIds = new int[batchRowCount + batchRowCount / 4];
-            groupedRows = new int[groupIds.length + Workspace.PADDING];
-        }
+    private void reserveGroups() {
         if (table.getGroupCount() > capacity) {
             capacity = Math.max(table.getGroupCount(), capacity + capacity / 2);
             for (Accumulator accumulator : accumulators) {
                 accumulator.resize(capacity);
             }
+            sharedCounts.resize(capacity);
         }
     }
 

@@ -2,7 +2,6 @@ package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Bitmaps;
 
 /**
  * Assigns the positions of {@link InputRows} to groups: either one group ID for each position, or one for each run of
@@ -22,9 +21,7 @@ final class Grouping {
     private final int[] runGroups;
     private final int runCount;
     private int @Nullable [] groupIds;
-    private int groupCount = Integer.MAX_VALUE;
-    /** The number of positions of each group. */
-    private int @Nullable [] groupSizes;
+    private @Nullable CountAccumulator sharedCounts;
 
     private Grouping(int count, int[] runStarts, int[] runEnds, int[] runGroups, int runCount) {
         this.count = count;
@@ -34,11 +31,9 @@ final class Grouping {
         this.runCount = runCount;
     }
 
-    /** The first {@code count} IDs are below {@code groupCount}. */
-    static Grouping createFromIds(int[] groupIds, int count, int groupCount) {
+    static Grouping createFromIds(int[] groupIds, int count) {
         Grouping grouping = new Grouping(count, NO_RUNS, NO_RUNS, NO_RUNS, 0);
         grouping.groupIds = groupIds;
-        grouping.groupCount = groupCount;
         return grouping;
     }
 
@@ -76,6 +71,22 @@ final class Grouping {
 
     int getCount() {
         return count;
+    }
+
+    /**
+     * Without runs, counts the positions once, in {@code counts}, for accumulators that all receive this grouping. Each
+     * of them then only subtracts its invalid positions.
+     */
+    void shareCounts(CountAccumulator counts) {
+        if (!hasRuns()) {
+            counts.addAllPositions(this);
+            sharedCounts = counts;
+        }
+    }
+
+    @Nullable
+    CountAccumulator getSharedCounts() {
+        return sharedCounts;
     }
 
     boolean hasRuns() {
@@ -122,34 +133,6 @@ final class Grouping {
         }
     }
 
-    /** Adds to each group's count the number of its positions that are set in {@code valid}. */
-    void addCounts(long[] valid, long[] counts) {
-        if (hasRuns() && count > 0) {
-            BitRanks ranks = new BitRanks(valid, count);
-            for (int run = 0; run < runCount; run++) {
-                counts[runGroups[run]] += ranks.countBefore(runEnds[run]) - ranks.countBefore(runStarts[run]);
-            }
-            return;
-        }
-        int[] ids = getGroupIds();
-        if (groupCount > count / 2) {
-            for (int i = 0; i < count; i++) {
-                counts[ids[i]]++;
-            }
-        } else {
-            int[] sizes = getGroupSizes();
-            for (int group = 0; group < sizes.length; group++) {
-                counts[group] += sizes[group];
-            }
-        }
-        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
-            long invalid = ~valid[word] & -1L >>> Math.max(0, (word + 1 << 6) - count);
-            for (; invalid != 0; invalid &= invalid - 1) {
-                counts[ids[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
-            }
-        }
-    }
-
     /** Raises each group's maximum to the greatest of its keys. */
     void addMaxima(long[] keys, long[] maxima) {
         if (hasRuns()) {
@@ -165,13 +148,6 @@ final class Grouping {
                 maxima[ids[i]] = keys[i];
             }
         }
-    }
-
-    private int[] getGroupSizes() {
-        if (groupSizes == null) {
-            groupSizes = Indexes.countOccurrences(getGroupIds(), count, groupCount);
-        }
-        return groupSizes;
     }
 
     @FunctionalInterface

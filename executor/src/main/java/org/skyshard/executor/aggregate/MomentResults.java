@@ -102,7 +102,7 @@ final class MomentResults {
     private WideNumbers computeScatter(int first, int second) {
         WideNumbers firstSums = gatherSums(first);
         return WideNumbers.subtractProducts(
-                moments.getCounts().gatherWideCounts(groups, count),
+                WideNumbers.createFromIntegers(rowCounts, count),
                 gatherProductSums(first, second),
                 firstSums,
                 first == second ? firstSums : gatherSums(second));

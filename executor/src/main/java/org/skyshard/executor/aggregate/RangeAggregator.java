@@ -71,8 +71,8 @@ public final class RangeAggregator {
         int firstGroup = count;
         for (Ranges ranges : frames) {
             for (int block = 0; block < 2; block++) {
-                Grouping grouping = Grouping.createFromIds(
-                        Indexes.createSequence(firstGroup + block * count, count), count, firstGroup + 2 * count);
+                Grouping grouping =
+                        Grouping.createFromIds(Indexes.createSequence(firstGroup + block * count, count), count);
                 definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
             }
             combineRanges(accumulator, ranges, firstGroup, firstGroup + count);

@@ -12,6 +12,7 @@ import org.skyshard.executor.operator.RowSelection;
 
 /** Consecutive ranges of positions that start at 0: segment i is {@code [offsets[i], offsets[i + 1])}. */
 public record Segments(int[] offsets, int count) {
+
     public static Segments createSingle(int positionCount) {
         return new Segments(new int[] {0, positionCount}, 1);
     }

@@ -51,6 +51,10 @@ final class WideNumbers {
         return new WideNumbers(gathered, exponent, count);
     }
 
+    static WideNumbers createFromIntegers(long[] values, int count) {
+        return new WideNumbers(new long[][] {Arrays.copyOf(values, count + LANES), new long[count + LANES]}, 0, count);
+    }
+
     /** Returns {@code first * second - third * fourth}. The products' exponents must be congruent modulo 50. */
     static WideNumbers subtractProducts(WideNumbers first, WideNumbers second, WideNumbers third, WideNumbers fourth) {
         int leftExponent = first.exponent + second.exponent;

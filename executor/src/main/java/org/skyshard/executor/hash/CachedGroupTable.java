@@ -1,7 +1,7 @@
 package org.skyshard.executor.hash;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +17,7 @@ public final class CachedGroupTable {
     private final GroupTable table;
     private final int keyCount;
     private @Nullable DenseGroupCache denseCache;
+    private int[] missedPositions = new int[0];
     private long uncachedRowCount;
     private int groupCountAtCacheCreation;
     private int cacheBackoff;
@@ -26,7 +27,7 @@ public final class CachedGroupTable {
         keyCount = keyTypes.size();
     }
 
-    /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
+    /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. Rows are ascending. */
     public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
         DenseGroupCache cache = denseCache;
         if (cache == null || count < MINIMUM_CACHED_ROW_COUNT) {
@@ -39,6 +40,11 @@ public final class CachedGroupTable {
         if (uncachedRowCount > (long) (table.getGroupCount() + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
             replaceDenseCache();
         }
+    }
+
+    /** As {@link #insertRows}, for rows in any order. */
+    public void insertUnorderedRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
+        table.insertRows(keys, rows, count, groupIds);
     }
 
     public int getGroupCount() {
@@ -55,19 +61,21 @@ public final class CachedGroupTable {
     }
 
     private void insertMisses(DenseGroupCache cache, List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-        IntArrayList positions = new IntArrayList();
-        IntArrayList missedRows = new IntArrayList();
-        for (int i = 0; i < count; i++) {
-            if (groupIds[i] == GroupTable.ABSENT) {
-                positions.add(i);
-                missedRows.add(rows[i]);
-            }
+        if (missedPositions.length < count) {
+            missedPositions = new int[count + count / 4];
         }
-        int[] missedIds = new int[positions.size()];
-        table.insertRows(keys, missedRows.elements(), missedIds.length, missedIds);
-        for (int miss = 0; miss < missedIds.length; miss++) {
-            groupIds[positions.getInt(miss)] = missedIds[miss];
-            if (!cache.storeGroup(positions.getInt(miss), missedRows.getInt(miss), missedIds[miss])) {
+        int missCount = 0;
+        for (int i = 0; i < count; i++) {
+            missedPositions[missCount] = i;
+            missCount += groupIds[i] >>> 31;
+        }
+        int[] missedRows = new int[missCount];
+        Arrays.setAll(missedRows, miss -> rows[missedPositions[miss]]);
+        int[] missedIds = new int[missCount];
+        table.insertRows(keys, missedRows, missCount, missedIds);
+        for (int miss = 0; miss < missCount; miss++) {
+            groupIds[missedPositions[miss]] = missedIds[miss];
+            if (!cache.storeGroup(missedPositions[miss], missedRows[miss], missedIds[miss])) {
                 uncachedRowCount++;
             }
         }

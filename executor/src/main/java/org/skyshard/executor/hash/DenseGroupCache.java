@@ -92,13 +92,13 @@ final class DenseGroupCache {
         return new DenseGroupCache(interners, dimensions, (int) cellCount);
     }
 
-    /** Sets each group ID, or {@link GroupTable#ABSENT}, and returns true if there is any such miss. */
+    /** Sets the group ID of each of the ascending rows, or {@link GroupTable#ABSENT}, and returns true if there is any such miss. */
     boolean findRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
         int lastRow = rows[count - 1];
-        cellsAreByRow = count >= MINIMUM_DENSE_FRACTION * lastRow && findMaximum(rows, count) == lastRow;
+        cellsAreByRow = count >= MINIMUM_DENSE_FRACTION * lastRow;
         int cellCount = cellsAreByRow ? lastRow + 1 : count;
-        if (cells.length < cellCount) {
-            cells = new int[cellCount + cellCount / 4];
+        if (cells.length < cellCount + DenseKernels.getPadding()) {
+            cells = new int[cellCount + cellCount / 4 + DenseKernels.getPadding()];
         }
         Arrays.fill(cells, 0, cellCount, 1);
         for (int key = 0; key < dimensions.length; key++) {
@@ -107,10 +107,14 @@ final class DenseGroupCache {
             }
             addKey(key, cellsAreByRow ? keys.get(key) : gatheredKeys[key], cellCount);
         }
-        for (int i = 0; i < cellCount; i++) {
-            cells[i] = Math.max(0, cells[i]);
+
+        DenseKernels.zeroNegatives(cells, cellCount);
+        if (cellsAreByRow && cellCount > count) {
+            loadGroups(cellGroups, cells, rows, count, groupIds);
+        } else {
+            loadGroups(cellGroups, cells, count, groupIds);
         }
-        return (cellsAreByRow ? loadGroups(rows, count, groupIds) : loadGroups(count, groupIds)) < 0;
+        return DenseKernels.hasNegative(groupIds, count);
     }
 
     /** Caches the group of a miss of the last {@link #findRows}. Returns false if its key is outside the ranges. */
@@ -126,22 +130,16 @@ final class DenseGroupCache {
         return 4L * cellGroups.length;
     }
 
-    private int loadGroups(int[] rows, int count, int[] groupIds) {
-        int combinedBits = 0;
+    private static void loadGroups(int[] cellGroups, int[] cells, int[] rows, int count, int[] groupIds) {
         for (int i = 0; i < count; i++) {
             groupIds[i] = cellGroups[cells[rows[i]]];
-            combinedBits |= groupIds[i];
         }
-        return combinedBits;
     }
 
-    private int loadGroups(int count, int[] groupIds) {
-        int combinedBits = 0;
+    private static void loadGroups(int[] cellGroups, int[] cells, int count, int[] groupIds) {
         for (int i = 0; i < count; i++) {
             groupIds[i] = cellGroups[cells[i]];
-            combinedBits |= groupIds[i];
         }
-        return combinedBits;
     }
 
     private void addKey(int key, ColumnVector column, int count) {
@@ -212,13 +210,5 @@ final class DenseGroupCache {
                 strings.dictionary().size() <= MAXIMUM_DICTIONARY_SIZE ? strings.codes()[row] : Double.NaN;
             case FloatColumn _, DecimalColumn _ -> Double.NaN;
         };
-    }
-
-    private static int findMaximum(int[] values, int count) {
-        int maximum = 0;
-        for (int i = 0; i < count; i++) {
-            maximum = Math.max(maximum, values[i]);
-        }
-        return maximum;
     }
 }

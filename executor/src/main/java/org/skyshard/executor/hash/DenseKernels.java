@@ -100,6 +100,26 @@ final class DenseKernels {
         }
     }
 
+    /** The array needs padding. */
+    static void zeroNegatives(int[] values, int count) {
+        for (int i = 0; i < count; i += INTS.length()) {
+            IntVector.fromArray(INTS, values, i).max(0).intoArray(values, i);
+        }
+    }
+
+    static boolean hasNegative(int[] values, int count) {
+        IntVector vectorBits = IntVector.zero(INTS);
+        int i = 0;
+        for (; i + INTS.length() <= count; i += INTS.length()) {
+            vectorBits = vectorBits.or(IntVector.fromArray(INTS, values, i));
+        }
+        int bits = vectorBits.reduceLanes(VectorOperators.OR);
+        for (; i < count; i++) {
+            bits |= values[i];
+        }
+        return bits < 0;
+    }
+
     static int getPadding() {
         return INTS.length();
     }

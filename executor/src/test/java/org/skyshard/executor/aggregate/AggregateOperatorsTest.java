@@ -44,7 +44,7 @@ class AggregateOperatorsTest {
     @MethodSource("provideSeeds")
     void matchesReferenceWithIdenticalBitsInEveryMode(int seed) {
         Random random = new Random(seed * 7919L);
-        List<List<Object>> rows = RandomRows.createRows(random, seed % 20 == 0 ? 9000 : random.nextInt(500));
+        List<List<Object>> rows = RandomRows.createRows(random, seed % 10 == 0 ? 6000 : random.nextInt(500));
         List<Integer> keys = new ArrayList<>();
         for (int column : List.of(RandomRows.TEXT, RandomRows.CLUSTER, RandomRows.COARSE_DOUBLE, RandomRows.FLAG)) {
             if (random.nextInt(column == RandomRows.CLUSTER ? 6 : 16) < 4) {

@@ -1,0 +1,106 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.spill.RowCopier;
+
+/** Finds the groups of a batch's rows in a hash table, and arranges the rows in the way that is cheapest to aggregate. */
+final class GroupAssigner {
+    /** The mean rows of a group in a batch from which sorting them into runs can pay. */
+    private static final int MINIMUM_SORTED_GROUP_SIZE = 16;
+    /** The mean length from which runs of equal keys are worth finding. */
+    private static final int MINIMUM_RUN_LENGTH = 8;
+
+    private static final int SAMPLED_ROW_COUNT = 64;
+
+    private final AggregateLayout layout;
+    private final CachedGroupTable table;
+    private int[] groupIds = new int[0];
+    private int[] groupedRows = new int[0];
+    /** Whether the previous batch had long runs, as it does for a sky cell or an attribute of the parent row. */
+    private boolean expectsRuns;
+
+    GroupAssigner(AggregateLayout layout, CachedGroupTable table) {
+        this.layout = layout;
+        this.table = table;
+    }
+
+    /** Valid until the next call of the assigner. */
+    record Assignment(InputRows rows, Grouping grouping) {}
+
+    Assignment assignGroups(RowBatch batch) {
+        List<Integer> keyColumns = layout.getKeyColumns();
+        if (keyColumns.isEmpty()) {
+            InputRows rows = InputRows.createForRuns(batch);
+            return new Assignment(rows, Grouping.createSingleGroup(rows.getCount()));
+        }
+        Selection selection = batch.getSelection();
+        int count = selection.getCount();
+        reserveRows(count);
+        CodeBitmaps codes = layout.readsArguments() ? CodeBitmaps.divideRows(batch, keyColumns) : null;
+        if (codes != null) {
+            return assignSegments(codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
+        }
+        InputRows rows = InputRows.createFromSelection(selection, batch.getRowCount());
+        if (expectsRuns) {
+            return new Assignment(rows, assignRuns(batch));
+        }
+        int[] ids = insertRows(batch, keyColumns);
+        expectsRuns = count >= SAMPLED_ROW_COUNT && countChanges(ids) * 2 * MINIMUM_RUN_LENGTH < SAMPLED_ROW_COUNT;
+        int groupCount = table.getGroupCount();
+        if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
+            Segments segments = Segments.sortByIds(selection.getRows(), ids, count, groupCount, groupedRows);
+            return assignSegments(segments, Indexes.createSequence(0, groupCount));
+        }
+        return new Assignment(rows, Grouping.createFromIds(ids, count));
+    }
+
+    /** Returns the group of each selected row. The array is valid until the next call of the assigner. */
+    int[] insertRows(RowBatch batch, List<Integer> keyColumns) {
+        Selection selection = batch.getSelection();
+        reserveRows(selection.getCount());
+        table.insertRows(RowCopier.viewColumns(batch, keyColumns), selection.getRows(), selection.getCount(), groupIds);
+        return groupIds;
+    }
+
+    private Assignment assignSegments(Segments segments, int[] groups) {
+        return new Assignment(
+                InputRows.createFromList(groupedRows, segments.getPositionCount()),
+                Grouping.createFromSegments(segments, groups));
+    }
+
+    /** Looks up only the first row of each run of equal keys. */
+    private Grouping assignRuns(RowBatch batch) {
+        List<ColumnVector> keys = RowCopier.viewColumns(batch, layout.getKeyColumns());
+        List<ColumnVector> comparedKeys = new ArrayList<>(keys);
+        // Different codes of one string only divide a run.
+        comparedKeys.replaceAll(key -> key instanceof BytesColumn strings ? new IntColumn(strings.codes(), null) : key);
+        Selection selection = batch.getSelection();
+        Segments runs = Segments.createSingle(selection.getCount()).splitByKeys(comparedKeys, selection.getRows());
+        int[] firstRows = Indexes.gatherElements(selection.getRows(), runs.offsets(), runs.count());
+        table.insertRows(keys, firstRows, runs.count(), groupIds);
+        expectsRuns = runs.count() * MINIMUM_RUN_LENGTH <= selection.getCount();
+        return Grouping.createFromSegments(runs, groupIds);
+    }
+
+    private void reserveRows(int count) {
+        if (groupIds.length < count) {
+            groupIds = new int[count + count / 4];
+            groupedRows = new int[groupIds.length + Workspace.PADDING];
+        }
+    }
+
+    private static int countChanges(int[] ids) {
+        int changeCount = 0;
+        for (int i = 1; i < SAMPLED_ROW_COUNT; i++) {
+            changeCount += Math.min(1, ids[i] ^ ids[i - 1]);
+        }
+        return changeCount;
+    }
+}
