@@ -61,8 +61,13 @@ final class DemoCommand implements Callable<Integer> {
         if (status == 0) {
             System.out.println("\n3/3 Running a short survey day");
             // The full load of 80 scans at once would overload a small machine while its JVMs are still compiling.
-int coreCount = Runtime.getRuntime().availableProcessors();
-status = Main.runCommand("benchmark", "--url=" + url, "--short", "--concurrency=" + Math.min(80, 5 * coreCount), "--rate=" + Math.min(100, 4 * coreCount),
+            int coreCount = Runtime.getRuntime().availableProcessors();
+            status = Main.runCommand(
+                    "benchmark",
+                    "--url=" + url,
+                    "--short",
+                    "--concurrency=" + Math.min(80, 5 * coreCount),
+                    "--rate=" + Math.min(100, 4 * coreCount),
                     "--output=" + Files.createTempDirectory(directory, "report-"));
         }
         System.out.printf("%nThe cluster is still running.%n");
