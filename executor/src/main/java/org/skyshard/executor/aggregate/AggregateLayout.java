@@ -74,6 +74,11 @@ final class AggregateLayout {
         return scatterPassCount >= SORT_PASS_COUNT;
     }
 
+    /** Returns the column of a partial result that carries a serialized state. */
+    int getStateColumn(StateDefinition state) {
+        return keyTypes.size() + state.getFirstCallIndex();
+    }
+
     /** Returns the call of an output column that is not a key. */
     AggregateCall getCall(int outputColumn) {
         return aggregate.getCalls(outputColumn - keyTypes.size());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
@@ -14,7 +15,7 @@ import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 
 /** Exact percentiles over {@link OrderedBytes}. The state is the number of occurrences of each distinct value. */
-final class BytesPercentileAccumulator implements Accumulator {
+final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
     private static final int ENTRY_OVERHEAD_BYTES = 88;
     private static final int GROUP_OVERHEAD_BYTES = 56;
 
@@ -58,6 +59,17 @@ final class BytesPercentileAccumulator implements Accumulator {
     public void mergeState(int group, StateReader input) {
         for (long remaining = input.readCount(); remaining > 0; remaining--) {
             addValue(group, input.readBytes(), input.readCount());
+        }
+    }
+
+    @Override
+    public void readValues(StateReader input, BatchBuilder output, Runnable afterValue) {
+        for (long remaining = input.readCount(); remaining > 0; remaining--) {
+            byte[] value = input.readBytes();
+            for (long count = input.readCount(); count > 0; count--) {
+                OrderedBytes.appendValue(value, type, output.getColumn(0));
+                afterValue.run();
+            }
         }
     }
 

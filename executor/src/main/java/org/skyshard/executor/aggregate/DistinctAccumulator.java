@@ -15,7 +15,7 @@ import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.plan.AggregateCall;
 
 /** Passes the first occurrence of each combination of group and arguments to another accumulator. */
-final class DistinctAccumulator implements Accumulator {
+final class DistinctAccumulator implements ValueRetainingAccumulator {
     private final List<DataType> argumentTypes;
     private final Accumulator delegate;
     /** The keys are the arguments and the group ID; an entry is one such combination. */
@@ -84,20 +84,27 @@ final class DistinctAccumulator implements Accumulator {
 
     @Override
     public void mergeState(int group, StateReader input) {
-        for (long remaining = input.readCount(); remaining > 0; remaining--) {
-            for (int argument = 0; argument < argumentTypes.size(); argument++) {
-                DataType type = argumentTypes.get(argument);
-                if (OrderedKeys.isSupported(type)) {
-                    OrderedKeys.appendValue(input.readLong(), type, pendingRows.getColumn(argument));
-                } else {
-                    OrderedBytes.appendValue(input.readBytes(), type, pendingRows.getColumn(argument));
-                }
-            }
+        readValues(input, pendingRows, () -> {
             pendingRows.getColumn(argumentTypes.size()).appendLong(group);
             pendingRows.commitRows(1);
             if (pendingRows.getRowCount() == Batch.TARGET_ROW_COUNT) {
                 insertPendingRows();
             }
+        });
+    }
+
+    @Override
+    public void readValues(StateReader input, BatchBuilder output, Runnable afterValue) {
+        for (long remaining = input.readCount(); remaining > 0; remaining--) {
+            for (int argument = 0; argument < argumentTypes.size(); argument++) {
+                DataType type = argumentTypes.get(argument);
+                if (OrderedKeys.isSupported(type)) {
+                    OrderedKeys.appendValue(input.readLong(), type, output.getColumn(argument));
+                } else {
+                    OrderedBytes.appendValue(input.readBytes(), type, output.getColumn(argument));
+                }
+            }
+            afterValue.run();
         }
     }
 

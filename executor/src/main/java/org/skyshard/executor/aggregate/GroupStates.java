@@ -75,7 +75,7 @@ final class GroupStates {
         reserveGroups();
         int[] indexes = batch.getSelection().getRows();
         for (int state = 0; state < accumulators.length; state++) {
-            int column = layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex();
+            int column = layout.getStateColumn(layout.getStates().get(state));
             StateReader reader = new StateReader((BytesColumn) batch.getColumn(column));
             for (int i = 0; i < count; i++) {
                 reader.seekRow(indexes[i]);
@@ -143,8 +143,7 @@ final class GroupStates {
             columns[key] = table.getKeyColumn(key, groups, count);
         }
         for (int state = 0; state < writers.length; state++) {
-            columns[layout.getKeyCount() + layout.getStates().get(state).getFirstCallIndex()] =
-                    writers[state].buildColumn();
+            columns[layout.getStateColumn(layout.getStates().get(state))] = writers[state].buildColumn();
         }
         return new Batch(count, Arrays.asList(columns));
     }

@@ -1,12 +1,15 @@
 package org.skyshard.executor.aggregate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.hash.KeyHashes;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
@@ -17,7 +20,7 @@ import org.skyshard.executor.spill.SpillFile;
 
 /**
  * Aggregates any number of groups to their results in bounded memory. When memory runs out it appends the states to
- * spill files by key hash; at the end it merges each file in an aggregation of the next level. Reusable.
+ * spill files by key hash; at the end it merges each file in an aggregation of the next level, or as a {@link LargeGroup} if partitioning cannot divide it. Reusable.
  */
 final class HashAggregation implements AutoCloseable {
     private static final int PARTITION_COUNT = 32;
@@ -26,6 +29,9 @@ final class HashAggregation implements AutoCloseable {
     private final ExecutionContext context;
     private final int level;
     private final MemoryReservation memory;
+    /** For each spill file, its first keys: enough to tell whether it has more than one. */
+    private final List<GroupTable> spilledKeys = new ArrayList<>();
+
     private GroupStates states;
     private @Nullable PartitionedSpill spill;
 
@@ -55,7 +61,14 @@ final class HashAggregation implements AutoCloseable {
         } else {
             PartitionedSpill files = spillStates();
             for (int partition = 0; partition < PARTITION_COUNT && !downstream.isSatisfied(); partition++) {
-                mergePartition(files.getFile(partition), downstream);
+                try (SpillFile file = files.getFile(partition)) {
+                    GroupTable keys = spilledKeys.get(partition);
+                    if (keys.getGroupCount() == 1) {
+                        downstream.consume(new LargeGroup(layout, keys, file, context));
+                    } else if (keys.getGroupCount() > 1) {
+                        mergePartition(file, downstream);
+                    }
+                }
             }
         }
         close();
@@ -72,37 +85,34 @@ final class HashAggregation implements AutoCloseable {
     }
 
     private void reserveMemory() {
-        long bytes = states.getRetainedBytes();
-        if (memory.tryResize(bytes)) {
-            return;
-        }
-        if (states.getGroupCount() > 1) {
+        if (!memory.tryResize(states.getRetainedBytes())) {
             spillStates();
-            return;
         }
-        // Partitioning cannot divide a single group.
-        long limitBytes = context.getMemory().getLimitBytes();
-        if (bytes > limitBytes) {
-            throw new SkyshardException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the DISTINCT or percentile values of one group exceed the query memory limit of " + limitBytes
-                            + " bytes");
-        }
-        memory.forceResize(bytes);
     }
 
     private PartitionedSpill spillStates() {
         if (spill == null) {
             spill = new PartitionedSpill(layout.getPartialTypes(), context, PARTITION_COUNT);
+            spilledKeys.clear();
+            Stream.generate(() -> new GroupTable(layout.getKeyTypes()))
+                    .limit(PARTITION_COUNT)
+                    .forEach(spilledKeys::add);
         }
         PartitionedSpill files = spill;
         states.writeStates(batch -> {
             int count = batch.rowCount();
             int[] rows = Indexes.createSequence(0, count);
             long[] hashes = new long[count];
-            KeyHashes.hashRows(batch.columns().subList(0, layout.getKeyCount()), rows, count, hashes);
+            List<ColumnVector> keys = batch.columns().subList(0, layout.getKeyCount());
+            KeyHashes.hashRows(keys, rows, count, hashes);
             int[] partitions = new int[count];
             Arrays.setAll(partitions, row -> KeyHashes.getPartition(hashes[row], level, PARTITION_COUNT));
+            for (int row = 0; row < count; row++) {
+                GroupTable partitionKeys = spilledKeys.get(partitions[row]);
+                if (partitionKeys.getGroupCount() < 2) {
+                    partitionKeys.insertRows(keys, new int[] {row}, 1, new int[1]);
+                }
+            }
             files.append(batch, rows, partitions, count);
         });
         states = new GroupStates(layout);

@@ -3,6 +3,7 @@ package org.skyshard.executor.aggregate;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
@@ -11,7 +12,7 @@ import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 
 /** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
-final class PercentileAccumulator implements Accumulator {
+final class PercentileAccumulator implements ValueRetainingAccumulator {
     private final DataType type;
     private final GroupedKeys values = new GroupedKeys();
     private int capacity;
@@ -69,11 +70,17 @@ final class PercentileAccumulator implements Accumulator {
         long[] keys = values.reserveKeys(count);
         int end = values.getKeyCount() + count;
         for (int i = values.getKeyCount(); i < end; i++) {
-            keys[i] = type == DataType.REAL
-                    ? OrderedKeys.encodeDouble(Float.intBitsToFloat(input.readInt()))
-                    : input.readLong();
+            keys[i] = readKey(input);
         }
         values.commitKeys(group, end);
+    }
+
+    @Override
+    public void readValues(StateReader input, BatchBuilder output, Runnable afterValue) {
+        for (long remaining = input.readCount(); remaining > 0; remaining--) {
+            OrderedKeys.appendValue(readKey(input), type, output.getColumn(0));
+            afterValue.run();
+        }
     }
 
     @Override
@@ -114,5 +121,11 @@ final class PercentileAccumulator implements Accumulator {
             results.appendDouble(ranks.interpolateValues(
                     OrderedKeys.convertToDouble(lowerKey, type), OrderedKeys.convertToDouble(upperKey, type)));
         }
+    }
+
+    private long readKey(StateReader input) {
+        return type == DataType.REAL
+                ? OrderedKeys.encodeDouble(Float.intBitsToFloat(input.readInt()))
+                : input.readLong();
     }
 }

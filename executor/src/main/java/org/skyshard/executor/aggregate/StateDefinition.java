@@ -45,6 +45,20 @@ final class StateDefinition {
         return firstCallIndex;
     }
 
+    List<AggregateCall> getCalls() {
+        return calls;
+    }
+
+    List<DataType> getArgumentTypes() {
+        return calls.getFirst().getArgumentTypesList().stream()
+                .map(PlanTypes::toDataType)
+                .toList();
+    }
+
+    boolean isDistinct() {
+        return signature.distinct();
+    }
+
     /** Returns true if the state has a bounded size, and so supports {@link Accumulator#combineGroups}. */
     boolean isCombinable() {
         return !signature.distinct()
@@ -79,6 +93,15 @@ final class StateDefinition {
     }
 
     Accumulator createAccumulator(int groupCapacity) {
+        if (!isDistinct()) {
+            return createAccumulatorIgnoringDistinct(groupCapacity);
+        }
+        Accumulator accumulator = new DistinctAccumulator(getArgumentTypes(), createAccumulatorIgnoringDistinct(0));
+        accumulator.resize(groupCapacity);
+        return accumulator;
+    }
+
+    Accumulator createAccumulatorIgnoringDistinct(int groupCapacity) {
         AggregateCall call = calls.getFirst();
         Accumulator accumulator = switch (signature.kind()) {
             case COUNT -> new CountAccumulator();
@@ -91,12 +114,6 @@ final class StateDefinition {
             case BOUNDED_HISTOGRAM -> new HistogramAccumulator(getValueType(call), false);
             case EXACT_HISTOGRAM -> new HistogramAccumulator(getValueType(call), true);
         };
-        if (signature.distinct()) {
-            List<DataType> types = call.getArgumentTypesList().stream()
-                    .map(PlanTypes::toDataType)
-                    .toList();
-            accumulator = new DistinctAccumulator(types, accumulator);
-        }
         accumulator.resize(groupCapacity);
         return accumulator;
     }

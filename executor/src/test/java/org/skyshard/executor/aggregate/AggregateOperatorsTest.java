@@ -99,6 +99,34 @@ class AggregateOperatorsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void finalizesGroupsWhoseValuesExceedMemory(int seed) {
+        Random random = new Random(seed * 7919L);
+        List<List<Object>> rows = RandomRows.createRows(random, 15_000);
+        Aggregate.Builder builder =
+                Aggregate.newBuilder().addAllKeyColumns(seed % 2 == 0 ? List.of() : List.of(RandomRows.FLAG));
+        for (int column = 0; column < RandomRows.TYPES.size(); column++) {
+            boolean numeric = column >= RandomRows.SMALL_INTEGER && column <= RandomRows.DECIMAL;
+            AggregateFunction function = numeric && random.nextBoolean()
+                    ? AggregateFunction.PERCENTILE_CONT
+                    : AggregateFunction.PERCENTILE_DISC;
+            builder.addCalls(RandomRows.createCall(function, RandomRows.TYPES, List.of(column)).toBuilder()
+                    .setFraction(random.nextDouble())
+                    .setDescending(random.nextBoolean())
+                    .setDistinct(random.nextInt(3) == 0));
+            AggregateCall other = RandomRows.createCall(random);
+            builder.addCalls(other.toBuilder().setDistinct(other.getArgumentColumnsCount() > 0 && column % 3 != 0));
+        }
+        OperatorHarness unlimited = new OperatorHarness(spillDirectory, LARGE_MEMORY_BYTES, random);
+        OperatorHarness limited = new OperatorHarness(spillDirectory, 100_000, random);
+
+        List<List<Object>> expected = runComplete(unlimited, RandomRows.TYPES, builder.build(), rows, -1);
+
+        assertSameRows(runPartialAndFinal(limited, RandomRows.TYPES, builder.build(), rows, random), expected);
+        assertThat(limited.getSpillFileCount()).isPositive();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void carriesBetweenLimbs(boolean grouped) {
         List<DataType> types = List.of(DataType.DOUBLE);

@@ -1,0 +1,169 @@
+package org.skyshard.executor.aggregate;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.sort.ExternalSorter;
+import org.skyshard.executor.sort.RowComparator;
+import org.skyshard.executor.spill.SpillFile;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.SortKey;
+
+/**
+ * Finalizes a single group from a spill file of its serialized states, in bounded memory. The values of DISTINCT and
+ * percentile calls go through an external sort, which brings duplicates together and gives the ranks.
+ */
+final class LargeGroup extends ResultBatch {
+    private final AggregateLayout layout;
+    private final GroupTable key;
+    private final SpillFile states;
+    private final ExecutionContext context;
+    /** The result of each call, which is computed together with the others of its state. */
+    private final Map<AggregateCall, ColumnVector> results = new HashMap<>();
+
+    LargeGroup(AggregateLayout layout, GroupTable key, SpillFile states, ExecutionContext context) {
+        super(1, layout.getOutputColumnCount());
+        this.layout = layout;
+        this.key = key;
+        this.states = states;
+        this.context = context;
+    }
+
+    @Override
+    ColumnVector computeColumn(int index, Selection rows) {
+        if (index < layout.getKeyCount()) {
+            return key.getKeyColumn(index, new int[1], 1);
+        }
+        if (!results.containsKey(layout.getCall(index))) {
+            StateDefinition definition = layout.getStates().get(layout.getStateIndex(index));
+            Accumulator accumulator = definition.createAccumulator(1);
+            if (accumulator instanceof ValueRetainingAccumulator retaining) {
+                finalizeBySorting(definition, retaining);
+            } else {
+                readStates(definition, reader -> accumulator.mergeState(0, reader));
+                storeResults(definition, accumulator);
+            }
+        }
+        return Objects.requireNonNull(results.get(layout.getCall(index)));
+    }
+
+    private void finalizeBySorting(StateDefinition definition, ValueRetainingAccumulator decoder) {
+        List<DataType> types = definition.getArgumentTypes();
+        List<SortKey> keys =
+                RowComparator.renumberKeys(Collections.nCopies(types.size(), SortKey.getDefaultInstance()));
+        try (ExternalSorter sorter = new ExternalSorter(types, keys, context);
+                SpillFile sortedValues = new SpillFile(context)) {
+            BatchBuilder values = new BatchBuilder(types);
+            Runnable addValues = () -> {
+                sorter.add(new PlainRowBatch(values.getBatch()));
+                values.clear();
+            };
+            readStates(
+                    definition,
+                    reader -> decoder.readValues(reader, values, () -> {
+                        values.commitRows(1);
+                        if (values.getRowCount() == Batch.TARGET_ROW_COUNT) {
+                            addValues.run();
+                        }
+                    }));
+            if (values.getRowCount() > 0) {
+                addValues.run();
+            }
+            Accumulator accumulator = definition.createAccumulatorIgnoringDistinct(1);
+            boolean ranked = accumulator instanceof ValueRetainingAccumulator;
+            RowComparator comparator = definition.isDistinct() ? new RowComparator(keys) : null;
+            readSorted(
+                    sorter.finish(),
+                    comparator,
+                    ranked ? sortedValues::append : batch -> addValues(batch, accumulator));
+            if (sortedValues.getRowCount() == 0) {
+                storeResults(definition, accumulator);
+                return;
+            }
+            for (AggregateCall call : definition.getCalls()) {
+                results.put(call, selectPercentile(definition, call, sortedValues));
+            }
+        }
+    }
+
+    /** Reads the values at the percentile's ranks, and interpolates between them as a group of two. */
+    private static ColumnVector selectPercentile(
+            StateDefinition definition, AggregateCall call, SpillFile sortedValues) {
+        PercentileRanks ranks = PercentileRanks.computeRanks(call, sortedValues.getRowCount());
+        Accumulator neighbors = definition.createAccumulatorIgnoringDistinct(1);
+        try (BatchSource source = sortedValues.openReader()) {
+            for (long firstRank = 0; firstRank <= ranks.upper(); ) {
+                Batch batch = Objects.requireNonNull(source.readBatch());
+                long start = Math.max(0, ranks.lower() - firstRank);
+                long end = Math.min(batch.rowCount(), ranks.upper() + 1 - firstRank);
+                if (start < end) {
+                    addValues(Batches.slice(batch, (int) start, (int) (end - start)), neighbors);
+                }
+                firstRank += batch.rowCount();
+            }
+        }
+        AggregateCall interpolation = call.toBuilder()
+                .setFraction(ranks.upperWeight())
+                .setDescending(false)
+                .build();
+        return neighbors.computeResults(interpolation, new int[1], 1);
+    }
+
+    /** Passes on the sorted rows; with a comparator, only those that differ from their predecessors. */
+    private static void readSorted(BatchSource source, @Nullable RowComparator comparator, Consumer<Batch> consumer) {
+        Batch previous = null;
+        for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+            if (comparator == null) {
+                consumer.accept(batch);
+                continue;
+            }
+            Segments runs = Segments.createSingle(batch.rowCount())
+                    .splitByKeys(batch.columns(), Indexes.createSequence(0, batch.rowCount()));
+            int firstRun =
+                    previous != null && comparator.compare(previous, previous.rowCount() - 1, batch, 0) == 0 ? 1 : 0;
+            if (firstRun < runs.count()) {
+                consumer.accept(Batches.gather(batch, runs.offsets(), firstRun, runs.count() - firstRun));
+            }
+            previous = batch;
+        }
+    }
+
+    private static void addValues(Batch batch, Accumulator accumulator) {
+        InputRows rows = InputRows.createForRuns(new PlainRowBatch(batch));
+        accumulator.addRows(
+                batch.columns(), rows, Grouping.createSingleGroup(batch.rowCount()), rows.createValidBitmap());
+    }
+
+    private void readStates(StateDefinition definition, Consumer<StateReader> consumer) {
+        try (BatchSource source = states.openReader()) {
+            for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+                StateReader reader = new StateReader((BytesColumn) batch.getColumn(layout.getStateColumn(definition)));
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    reader.seekRow(row);
+                    consumer.accept(reader);
+                }
+            }
+        }
+    }
+
+    private void storeResults(StateDefinition definition, Accumulator accumulator) {
+        for (AggregateCall call : definition.getCalls()) {
+            results.put(call, accumulator.computeResults(call, new int[1], 1));
+        }
+    }
+}
