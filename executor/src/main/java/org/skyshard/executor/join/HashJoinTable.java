@@ -1,9 +1,12 @@
 package org.skyshard.executor.join;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
@@ -15,10 +18,11 @@ final class HashJoinTable implements JoinTable {
     private final GroupTable groups;
     /** The left key columns whose NULL would find a group but must not match. */
     private final List<Integer> nullRejectingColumns = new ArrayList<>();
-    /** The rows of group g are {@code groupedRows[offsets[g], offsets[g + 1])}. Empty if row g is group g. */
+    /** Group g is positions {@code [offsets[g], offsets[g + 1])}. Empty if row g is group g. */
     private final int[] offsets;
 
-    private final int[] groupedRows;
+    /** The row at each position; null if each group's rows are adjacent, so that positions are rows. */
+    private final int @Nullable [] groupedRows;
 
     HashJoinTable(JoinDefinition definition, Batch rows) {
         this.definition = definition;
@@ -28,26 +32,27 @@ final class HashJoinTable implements JoinTable {
         groups = new GroupTable(definition.getRightKeys().stream()
                 .map(definition.rightTypes()::get)
                 .toList());
-        int[] groupIds = insertRows(keys);
+        KeyRuns runs = new KeyRuns();
+        int[] groupIds;
+        if (hasRuns(keys)) {
+            runs.findRuns((LongColumn) keys.getFirst(), null, rows.rowCount());
+            groupIds = new int[runs.count];
+            groups.insertRows(keys, runs.firstRows, runs.count, groupIds);
+        } else {
+            groupIds = insertRows(keys);
+        }
         List<Boolean> nullsEqual = definition.node().getJoin().getNullsEqualList();
         for (int key = 0; key < keys.size(); key++) {
             if (!(key < nullsEqual.size() && nullsEqual.get(key)) && hasNull(keys.get(key))) {
                 nullRejectingColumns.add(definition.getLeftKeys().get(key));
             }
         }
-        boolean unique = groups.getGroupCount() == rows.rowCount();
-        offsets = new int[unique ? 0 : groups.getGroupCount() + 2];
-        groupedRows = new int[unique ? 0 : rows.rowCount()];
-        if (!unique) {
-            for (int group : groupIds) {
-                offsets[group + 2]++;
-            }
-            for (int index = 1; index < offsets.length; index++) {
-                offsets[index] += offsets[index - 1];
-            }
-            for (int row = 0; row < groupIds.length; row++) {
-                groupedRows[offsets[groupIds[row] + 1]++] = row;
-            }
+        if (groups.getGroupCount() == groupIds.length) {
+            offsets = groupIds.length == rows.rowCount() ? new int[0] : runs.offsets;
+            groupedRows = null;
+        } else {
+            offsets = new int[groups.getGroupCount() + 2];
+            groupedRows = groupRows(runs.count == 0 ? groupIds : expandRuns(runs, groupIds));
         }
     }
 
@@ -59,6 +64,33 @@ final class HashJoinTable implements JoinTable {
     @Override
     public PairFinder createFinder() {
         return new Finder();
+    }
+
+    private boolean hasRuns(List<ColumnVector> keys) {
+        return definition.node().getJoin().getParentKey() && KeyRuns.isSupported(keys);
+    }
+
+    private int[] expandRuns(KeyRuns runs, int[] runGroupIds) {
+        int[] groupIds = new int[rows.rowCount()];
+        for (int run = 0; run < runs.count; run++) {
+            Arrays.fill(groupIds, runs.offsets[run], runs.offsets[run + 1], runGroupIds[run]);
+        }
+        return groupIds;
+    }
+
+    /** Fills {@link #offsets}, and returns the rows ordered by group. */
+    private int[] groupRows(int[] groupIds) {
+        for (int group : groupIds) {
+            offsets[group + 2]++;
+        }
+        for (int index = 1; index < offsets.length; index++) {
+            offsets[index] += offsets[index - 1];
+        }
+        int[] ordered = new int[groupIds.length];
+        for (int row = 0; row < groupIds.length; row++) {
+            ordered[offsets[groupIds[row] + 1]++] = row;
+        }
+        return ordered;
     }
 
     private int[] insertRows(List<ColumnVector> keys) {
@@ -77,6 +109,9 @@ final class HashJoinTable implements JoinTable {
     }
 
     private boolean hasNull(ColumnVector column) {
+        if (column instanceof LongColumn longs && longs.nulls() == null) {
+            return false;
+        }
         for (int row = 0; row < rows.rowCount(); row++) {
             if (column.isNull(row)) {
                 return true;
@@ -87,6 +122,7 @@ final class HashJoinTable implements JoinTable {
 
     private final class Finder implements PairFinder {
         private final GroupTable.Lookup lookup = groups.createLookup();
+        private final KeyRuns runs = new KeyRuns();
         private int[] groupIds = {};
         private int[] foundRows = {};
 
@@ -114,7 +150,17 @@ final class HashJoinTable implements JoinTable {
                 groupIds = new int[count];
                 foundRows = new int[count];
             }
-            lookup.findRows(RowCopier.viewColumns(left, definition.getLeftKeys()), selectedRows, count, groupIds);
+            List<ColumnVector> keys = RowCopier.viewColumns(left, definition.getLeftKeys());
+            if (hasRuns(keys)) {
+                runs.findRuns((LongColumn) keys.getFirst(), selectedRows, count);
+                lookup.findRows(keys, runs.firstRows, runs.count, groupIds);
+                // Backward, because a run's positions are at or after its index.
+                for (int run = runs.count - 1; run >= 0; run--) {
+                    Arrays.fill(groupIds, runs.offsets[run], runs.offsets[run + 1], groupIds[run]);
+                }
+            } else {
+                lookup.findRows(keys, selectedRows, count, groupIds);
+            }
             for (int columnIndex : nullRejectingColumns) {
                 ColumnVector column = left.getColumn(columnIndex);
                 for (int index = 0; index < count; index++) {

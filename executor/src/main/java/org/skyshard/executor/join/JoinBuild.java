@@ -19,6 +19,8 @@ import org.skyshard.plan.PlanNode;
  * order of its left rows, and emits unmatched right rows last.
  */
 public final class JoinBuild implements Operator {
+    private static final long MAXIMUM_REUSED_BYTES = 4 << 20;
+
     private final JoinDefinition definition;
     private final ExecutionContext context;
     private final MemoryReservation memory;
@@ -63,7 +65,7 @@ public final class JoinBuild implements Operator {
             spill.getFiles().finishWriting();
         } else {
             tableRowCount = rows.getRowCount();
-            table = definition.createTable(rows.build());
+            table = definition.createTable(rows.getBatch());
         }
     }
 
@@ -73,10 +75,12 @@ public final class JoinBuild implements Operator {
     /** Discards the rows, so that the next unit's can be pushed. */
     public void reset() {
         table = null;
-        if (rows.getRowCount() > 0) {
+        rows.clear();
+        // The next slice has about as many rows, so moderate arrays are worth keeping.
+        if (rows.getRetainedBytes() > MAXIMUM_REUSED_BYTES) {
             rows = new BatchBuilder(definition.rightTypes());
         }
-        memory.close();
+        memory.forceResize(rows.getRetainedBytes());
         if (spill != null) {
             spill.close();
             spill = null;
@@ -85,7 +89,9 @@ public final class JoinBuild implements Operator {
 
     @Override
     public void close() {
+        rows = new BatchBuilder(definition.rightTypes());
         reset();
+        memory.close();
     }
 
     private void spillRows() {

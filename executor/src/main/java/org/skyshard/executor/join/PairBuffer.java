@@ -23,6 +23,24 @@ final class PairBuffer {
         return grantedCount;
     }
 
+    /** Appends as many of the pairs as fit, and returns their count. */
+    int append(int[] left, int[] right, int offset, int requestedCount) {
+        int length = reserve(requestedCount);
+        System.arraycopy(left, offset, leftRows, count, length);
+        System.arraycopy(right, offset, rightRows, count, length);
+        count += length;
+        return length;
+    }
+
+    /** Returns the first index from {@code start} whose left row is at least {@code row}, or the count. */
+    int findLeftRow(int row, int start) {
+        int index = leftRows[count - 1] < row ? count : start;
+        while (index < count && leftRows[index] < row) {
+            index++;
+        }
+        return index;
+    }
+
     boolean isFull() {
         return count == MAXIMUM_COUNT;
     }

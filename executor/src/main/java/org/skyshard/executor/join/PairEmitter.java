@@ -63,16 +63,13 @@ public final class PairEmitter {
     /** Adds the pairs {@code (leftRows[i], rightRows[i])} for each i below {@code count}. */
     public void addPairs(int[] leftRows, int[] rightRows, int count) {
         for (int start = 0; start < count && !satisfied; ) {
-            int length = candidates.reserve(count - start);
-            System.arraycopy(leftRows, start, candidates.leftRows, candidates.count, length);
-            System.arraycopy(rightRows, start, candidates.rightRows, candidates.count, length);
-            start += length;
-            commitCandidates(length);
+            start += candidates.append(leftRows, rightRows, start, count - start);
+            processCandidatesIfFull();
         }
     }
 
-    /** Adds the pairs of one left row with each of {@code rightRows[start, end)}. */
-    public void addMatches(int leftRow, int[] rightRows, int start, int end) {
+    /** Adds the pairs of one left row with each of {@code rightRows[start, end)}, or of rows start to end if that is null. */
+    public void addMatches(int leftRow, int @Nullable [] rightRows, int start, int end) {
         boolean needsOneMatch = definition.isExistenceJoin();
         if (needsOneMatch && condition == null && start < end) {
             Bitmaps.set(matchedLeftRows, leftRow);
@@ -81,9 +78,14 @@ public final class PairEmitter {
         while (position < end && !satisfied && !(needsOneMatch && Bitmaps.isSet(matchedLeftRows, leftRow))) {
             int length = candidates.reserve(end - position);
             Arrays.fill(candidates.leftRows, candidates.count, candidates.count + length, leftRow);
-            System.arraycopy(rightRows, position, candidates.rightRows, candidates.count, length);
+            if (rightRows == null) {
+                fillAscending(candidates.rightRows, candidates.count, position, length);
+            } else {
+                System.arraycopy(rightRows, position, candidates.rightRows, candidates.count, length);
+            }
             position += length;
-            commitCandidates(length);
+            candidates.count += length;
+            processCandidatesIfFull();
         }
     }
 
@@ -139,8 +141,13 @@ public final class PairEmitter {
         pairs.releaseSources();
     }
 
-    private void commitCandidates(int addedCount) {
-        candidates.count += addedCount;
+    private static void fillAscending(int[] rows, int offset, int firstRow, int count) {
+        for (int index = 0; index < count; index++) {
+            rows[offset + index] = firstRow + index;
+        }
+    }
+
+    private void processCandidatesIfFull() {
         if (candidates.isFull()) {
             context.checkCancelled();
             processCandidates();
@@ -160,9 +167,10 @@ public final class PairEmitter {
             markRows(candidates.leftRows, matchedLeftRows);
         }
         if (emitsUnmatchedLeftRows) {
-            for (int index = 0; index < candidates.count; index++) {
-                addUnmatchedLeftRows(candidates.leftRows[index]);
-                addOuterPair(candidates.leftRows[index], candidates.rightRows[index]);
+            for (int start = 0, end; start < candidates.count; start = end) {
+                addUnmatchedLeftRows(candidates.leftRows[start]);
+                end = candidates.findLeftRow(findUnmatchedLeftRow(candidates.leftRows[candidates.count - 1]), start);
+                addOuterPairs(start, end);
             }
         } else if (!definition.isExistenceJoin()) {
             emitPairs(candidates);
@@ -171,8 +179,11 @@ public final class PairEmitter {
     }
 
     private void markRows(int[] rows, long[] bitmap) {
-        for (int index = 0; index < candidates.count; index++) {
-            Bitmaps.set(bitmap, rows[index]);
+        for (int index = 0, previous = -1; index < candidates.count; index++) {
+            if (rows[index] != previous) {
+                previous = rows[index];
+                Bitmaps.set(bitmap, previous);
+            }
         }
     }
 
@@ -181,6 +192,26 @@ public final class PairEmitter {
         for (; leftPosition < leftSelection.getCount() && rows[leftPosition] < endRow; leftPosition++) {
             if (!Bitmaps.isSet(matchedLeftRows, rows[leftPosition])) {
                 addOuterPair(rows[leftPosition], -1);
+            }
+        }
+    }
+
+    /** Skips the matched left rows up to {@code lastRow}, and returns the next left row, which may lie beyond it. */
+    private int findUnmatchedLeftRow(int lastRow) {
+        int[] rows = leftSelection.getRows();
+        while (leftPosition < leftSelection.getCount()
+                && rows[leftPosition] <= lastRow
+                && Bitmaps.isSet(matchedLeftRows, rows[leftPosition])) {
+            leftPosition++;
+        }
+        return leftPosition < leftSelection.getCount() ? rows[leftPosition] : Integer.MAX_VALUE;
+    }
+
+    private void addOuterPairs(int start, int end) {
+        for (int position = start; position < end; ) {
+            position += outerPairs.append(candidates.leftRows, candidates.rightRows, position, end - position);
+            if (outerPairs.isFull()) {
+                emitPairs(outerPairs);
             }
         }
     }

@@ -45,7 +45,7 @@ public final class ExternalSorter implements AutoCloseable {
         this.rowLimit = rowLimit;
         this.context = context;
         memory = new MemoryReservation(context.getMemory());
-        filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys);
+        filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys, rowLimit);
         buffer = new BatchBuilder(types);
     }
 

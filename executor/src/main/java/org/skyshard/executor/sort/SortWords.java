@@ -1,5 +1,6 @@
 package org.skyshard.executor.sort;
 
+import java.util.Arrays;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
@@ -49,6 +50,15 @@ final class SortWords {
                     words[index] = Bitmaps.isSet(nulls, rows[index]) ? nullWord : values[rows[index]] ^ inversion;
                 }
             }
+            case BytesColumn(int[] codes, BytesDictionary dictionary)
+            when dictionary.size() < end - start -> {
+                long[] entryWords = new long[dictionary.size() + 1];
+                Arrays.setAll(
+                        entryWords, entry -> entry == 0 ? nullWord : encodeEntry(dictionary, entry - 1) ^ inversion);
+                for (int index = start; index < end; index++) {
+                    words[index] = entryWords[codes[rows[index]] + 1];
+                }
+            }
             case BooleanColumn _, DecimalColumn _, BytesColumn _ -> {
                 for (int index = start; index < end; index++) {
                     words[index] = vector.isNull(rows[index]) ? nullWord : encodeValue(vector, rows[index]) ^ inversion;
@@ -78,14 +88,18 @@ final class SortWords {
             return high == low >> 63 ? low : high >> 63 ^ Long.MAX_VALUE;
         }
         if (vector instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
-            int offset = dictionary.offsets()[codes[row]];
-            int length = Math.min(Long.BYTES, dictionary.getLength(codes[row]));
-            long word = 0;
-            for (int index = 0; index < length; index++) {
-                word |= (dictionary.data()[offset + index] & 0xFFL) << (56 - 8 * index);
-            }
-            return word ^ Long.MIN_VALUE;
+            return encodeEntry(dictionary, codes[row]);
         }
         return ((BooleanColumn) vector).isTrue(row) ? 1 : 0;
+    }
+
+    private static long encodeEntry(BytesDictionary dictionary, int code) {
+        int offset = dictionary.offsets()[code];
+        int length = Math.min(Long.BYTES, dictionary.getLength(code));
+        long word = 0;
+        for (int index = 0; index < length; index++) {
+            word |= (dictionary.data()[offset + index] & 0xFFL) << (56 - 8 * index);
+        }
+        return word ^ Long.MIN_VALUE;
     }
 }

@@ -14,6 +14,7 @@ import org.skyshard.plan.SortKey;
 /** Rejects the rows that do not precede a threshold row: the last of the first N rows so far. */
 final class TopNFilter {
     private final List<SortKey> keys;
+    private final long rowLimit;
     private final RowComparator keyComparator;
     private final RowSelection survivors = new RowSelection();
     private final long[] thresholdPrefix = new long[1];
@@ -24,7 +25,8 @@ final class TopNFilter {
     private long[] prefixes = {};
     private int[] survivingRows = {};
 
-    TopNFilter(List<SortKey> keys) {
+    TopNFilter(List<SortKey> keys, long rowLimit) {
+        this.rowLimit = rowLimit;
         this.keys = keys;
         keyComparator = new RowComparator(RowComparator.renumberKeys(keys));
     }
@@ -45,15 +47,13 @@ final class TopNFilter {
     Selection filterRows(RowBatch batch) {
         Selection candidates = batch.getSelection();
         Batch limitRow = threshold;
-        if (limitRow == null) {
-            return candidates;
-        }
         SortKey firstKey = keys.getFirst();
         ColumnVector column = batch.getColumn(firstKey.getColumn());
         if (mask.length < Bitmaps.getWordCount(batch.getRowCount())) {
             mask = Bitmaps.allocate(batch.getRowCount());
         }
-        if (candidates.getCount() * 16L >= batch.getRowCount()
+        if (limitRow != null
+                && candidates.getCount() * 16L >= batch.getRowCount()
                 && ThresholdKernels.markRejectedRows(
                         column, batch.getRowCount(), firstKey, limitRow.getColumn(0), mask)) {
             candidates = survivors.setDifference(candidates, mask, batch.getRowCount());
@@ -61,7 +61,25 @@ final class TopNFilter {
         return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow);
     }
 
-    private Selection filterExactly(RowBatch batch, Selection candidates, ColumnVector column, Batch limitRow) {
+    /**
+     * Returns a prefix that the batch's first N rows, or its last N, do not exceed. The threshold alone rejects nothing
+     * if each batch precedes the previous one, as in a descending sort by the stored order.
+     */
+    private long findBatchLimit(int count) {
+        if (rowLimit > count / 2) {
+            return Long.MAX_VALUE;
+        }
+        long firstMaximum = Long.MIN_VALUE;
+        long lastMaximum = Long.MIN_VALUE;
+        for (int index = 0; index < (int) rowLimit; index++) {
+            firstMaximum = Math.max(firstMaximum, prefixes[index]);
+            lastMaximum = Math.max(lastMaximum, prefixes[count - 1 - index]);
+        }
+        return Math.min(firstMaximum, lastMaximum);
+    }
+
+    private Selection filterExactly(
+            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Batch limitRow) {
         int count = candidates.getCount();
         int[] rows = candidates.getRows();
         if (prefixes.length < count) {
@@ -69,14 +87,18 @@ final class TopNFilter {
             survivingRows = new int[count];
         }
         SortWords.computePrefixes(column, keys.getFirst(), rows, 0, count, prefixes);
-        long limitPrefix = thresholdPrefix[0];
-        boolean rejectsTies = keys.size() == 1 && SortWords.isPrefixExact(column, limitPrefix);
+        long limitPrefix = limitRow == null ? Long.MAX_VALUE : thresholdPrefix[0];
+        long batchLimitPrefix = findBatchLimit(count);
+        // Ties with the batch's own bound are all kept.
+        Batch tieRow = batchLimitPrefix < limitPrefix ? null : limitRow;
+        limitPrefix = Math.min(limitPrefix, batchLimitPrefix);
+        boolean rejectsTies = tieRow != null && keys.size() == 1 && SortWords.isPrefixExact(column, limitPrefix);
         Batch keyColumns = null;
         int survivorCount = 0;
         for (int index = 0; index < count; index++) {
-            if (prefixes[index] < limitPrefix) {
+            if (prefixes[index] < limitPrefix || prefixes[index] == limitPrefix && tieRow == null) {
                 survivingRows[survivorCount++] = rows[index];
-            } else if (prefixes[index] == limitPrefix && !rejectsTies) {
+            } else if (prefixes[index] == limitPrefix && tieRow != null && !rejectsTies) {
                 if (keyColumns == null) {
                     keyColumns = new Batch(
                             batch.getRowCount(),
@@ -84,7 +106,7 @@ final class TopNFilter {
                                     .map(key -> batch.getColumn(key.getColumn()))
                                     .toList());
                 }
-                if (keyComparator.compare(keyColumns, rows[index], limitRow, 0) < 0) {
+                if (keyComparator.compare(keyColumns, rows[index], tieRow, 0) < 0) {
                     survivingRows[survivorCount++] = rows[index];
                 }
             }

@@ -16,6 +16,7 @@ import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.SortKey;
 import org.skyshard.plan.ValueType;
 
 class HashJoinTest {
@@ -47,6 +48,10 @@ class HashJoinTest {
                     List<List<Object>> right = TestRows.createRows(random, ALL_TYPES, rightCount, cardinality);
                     List<List<Object>> left = TestRows.createRows(
                             random, ALL_TYPES, random.nextInt(40_000 / (rightCount + 30)), cardinality);
+                    if (random.nextBoolean()) {
+                        right = clusterRows(right);
+                        left = clusterRows(left);
+                    }
                     TestRows.pushRows(random, ALL_TYPES, right, build);
                     build.finishUnit();
                     TestRows.pushRows(random, ALL_TYPES, left, probe);
@@ -68,8 +73,22 @@ class HashJoinTest {
         assertThat(spilledCount).isGreaterThan(2);
     }
 
+    private static List<List<Object>> clusterRows(List<List<Object>> rows) {
+        return rows.stream()
+                .sorted(TestRows.createComparator(
+                        List.of(SortKey.newBuilder().setColumn(CONDITION_COLUMN).build())))
+                .toList();
+    }
+
     private static Join createJoin(Random random, JoinType type) {
         Join.Builder join = Join.newBuilder().setType(type);
+        if (random.nextInt(3) == 0) {
+            return join.setParentKey(true)
+                    .addLeftKeys(CONDITION_COLUMN)
+                    .addRightKeys(CONDITION_COLUMN)
+                    .addNullsEqual(random.nextBoolean())
+                    .build();
+        }
         for (int key = random.nextInt(3); key > 0; key--) {
             int column = random.nextInt(ALL_TYPES.size());
             join.addLeftKeys(column).addRightKeys(column).addNullsEqual(random.nextBoolean());
