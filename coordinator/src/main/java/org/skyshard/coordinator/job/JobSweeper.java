@@ -127,7 +127,8 @@ final class JobSweeper {
         boolean holdersKnown = tombstone.getStartTime() == 0
                 || tombstone.getPhase() == JobRecord.Phase.COMPLETED
                         && tombstone.getEpoch() == 1
-                        && tombstone.getCountersCount() <= 1;
+                        && !tombstone.containsCounters("abandoned_tasks")
+                        && !tombstone.containsCounters("revoked_chunks");
         try {
             context.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
         } catch (SkyshardException e) {

@@ -13,6 +13,12 @@ final class ExecutionCounters {
         }
     }
 
+    /** Records the time since the start of the execution at which a worker delivered its last chunk. */
+    void recordWorkerFinish(long millis) {
+        values.putIfAbsent("first_worker_millis", millis);
+        values.put("last_worker_millis", millis);
+    }
+
     Map<String, Long> getValues() {
         return new TreeMap<>(values);
     }

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.schedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
@@ -31,6 +32,7 @@ public final class QueryExecution {
     private final List<StageExecution> stages = new ArrayList<>();
     private final ExecutionCounters counters = new ExecutionCounters();
     private final TaskDispatcher dispatcher;
+    private final long startNanos;
     private long ledgerVersion;
     private long advanceNanos;
 
@@ -43,7 +45,8 @@ public final class QueryExecution {
         this.query = query;
         this.settings = settings;
         this.environment = environment;
-        this.advanceNanos = environment.getNanos();
+        this.startNanos = environment.getNanos();
+        this.advanceNanos = startNanos;
         this.dispatcher = new TaskDispatcher(query, settings, environment, counters);
         for (Stage stage : query.plan().getStagesList()) {
             StageExecution execution = new StageExecution(stages.size(), stage, getPlannedUnits(stages.size(), stage));
@@ -143,6 +146,9 @@ public final class QueryExecution {
         if (stage.accept(units, partial)) {
             ledgerVersion++;
             stage.failures.clearLosses();
+            if (stage.isChunkStage() && task.remainingUnits.isEmpty() && !query.interactive()) {
+                counters.recordWorkerFinish(TimeUnit.NANOSECONDS.toMillis(task.eventNanos - startNanos));
+            }
             if (stage.isComplete()) {
                 stage.cancelTasks();
             }

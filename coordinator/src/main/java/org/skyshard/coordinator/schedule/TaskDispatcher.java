@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.schedule;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
@@ -13,6 +15,7 @@ final class TaskDispatcher {
     private static final int PROBED_CHUNK_COUNT = 4;
 
     private static final int MAXIMUM_INTERACTIVE_CHUNK_COUNT = 64;
+    private static final int YIELD_CANDIDATE_COUNT = 32;
     private static final int YIELD_REQUEST_COUNT = 2;
 
     private final QuerySpecification query;
@@ -106,8 +109,8 @@ final class TaskDispatcher {
     void requestYields(StageExecution stage, String idleWorkerId) {
         List<Task> tasks = stage.tasks.stream()
                 .filter(task -> !task.getNodeId().equals(idleWorkerId) && task.remainingUnits.getCardinality() > 1)
-                .sorted((a, b) -> b.remainingUnits.getCardinality() - a.remainingUnits.getCardinality())
-                .toList();
+                .collect(Comparators.greatest(
+                        YIELD_CANDIDATE_COUNT, Comparator.comparingInt(task -> task.remainingUnits.getCardinality())));
         int requestCount = 0;
         for (int i = 0; i < tasks.size() && requestCount < YIELD_REQUEST_COUNT; i++) {
             RoaringBitmap chunks = assigner.selectChunks(stage, tasks.get(i).remainingUnits, idleWorkerId);

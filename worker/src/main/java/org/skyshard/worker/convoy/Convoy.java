@@ -47,7 +47,7 @@ final class Convoy {
     int loadingVisitCount;
     int openVisitCount;
     long openByteCount;
-    /** Processor time divided by weight. The convoy with the least runs next. */
+    /** Processor time for each rider. The convoy with the least runs next. */
     double virtualNanos;
 
     private int nextChunk;

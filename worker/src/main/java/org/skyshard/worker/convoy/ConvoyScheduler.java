@@ -253,7 +253,8 @@ public final class ConvoyScheduler implements AutoCloseable {
         lock.lock();
         try {
             runner.chargeTasks();
-            visit.convoy.virtualNanos += nanos / getWeight(visit.convoy);
+            // Each query has an equal share of the processors, and a convoy has the shares of its riders.
+            visit.convoy.virtualNanos += (double) nanos / visit.riders.size();
             if (failure != null) {
                 visit.failure = failure;
             }
@@ -261,16 +262,6 @@ public final class ConvoyScheduler implements AutoCloseable {
         } finally {
             lock.unlock();
         }
-    }
-
-    /** Ordinary convoys share the processors equally. Outliers get the share that their number of tasks would have. */
-    private double getWeight(Convoy convoy) {
-        if (convoy.key.tier() <= 0) {
-            return 1;
-        }
-        int taskCount =
-                convoys.values().stream().mapToInt(other -> other.tasks.size()).sum();
-        return Math.min(1, 2.0 * (convoy.tasks.size() + 1) / (taskCount + 1));
     }
 
     private void finishVisit(ChunkVisit visit) {
