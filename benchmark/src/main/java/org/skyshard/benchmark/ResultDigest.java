@@ -1,6 +1,8 @@
 package org.skyshard.benchmark;
 
 import java.nio.file.Path;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
@@ -10,6 +12,13 @@ import org.skyshard.storage.IdKeys;
 
 /** A hash of the exact values of a result that does not depend on the order of its rows. */
 final class ResultDigest {
+    /** The Parquet reader announces its configuration at INFO. A logger keeps its level only while it is referenced. */
+    private static final Logger READER_LOGGER = Logger.getLogger("dev.hardwood");
+
+    static {
+        READER_LOGGER.setLevel(Level.WARNING);
+    }
+
     private long sum;
 
     private ResultDigest() {}

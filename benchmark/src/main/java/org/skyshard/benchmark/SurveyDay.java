@@ -1,5 +1,6 @@
 package org.skyshard.benchmark;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.skyshard.common.client.TapResult;
 
 /** One run of the survey day on the current release: a warm-up, the measurement, and then some scans alone. */
 public final class SurveyDay {
+    private static final Duration MIN_WARMUP_DURATION = Duration.ofSeconds(3);
     private static final Duration MAX_WARMUP_DURATION = Duration.ofSeconds(10);
 
     private record TableSize(String release, long rowCount) {}
@@ -58,13 +60,7 @@ public final class SurveyDay {
         TableSize detections = countRows("detection");
         ObjectSample sample =
                 options.rate() > 0 ? ObjectSample.fetchSample(coordinators, objects.rowCount, options.seed()) : null;
-        if (options.warmupScanCount() > 0) {
-            Duration duration = options.minimumDuration().compareTo(MAX_WARMUP_DURATION) < 0
-                    ? options.minimumDuration()
-                    : MAX_WARMUP_DURATION;
-            int scanCount = options.scanCount() == 0 ? 0 : options.warmupScanCount();
-            runPhase("warm-up", scanCount, duration, sample, ~options.seed(), files.getTemporaryDirectory());
-        }
+        runWarmup(sample);
         NodeCounters before = NodeCounters.fetchCounters(coordinators);
         Phase measured = runPhase(
                 "measuring",
@@ -103,6 +99,15 @@ public final class SurveyDay {
                 summary));
         files.writeReport(report);
         return report;
+    }
+
+    /** Interactive traffic always warms up, because this JVM's compilation and connections would count as latency. */
+    private void runWarmup(@Nullable ObjectSample sample) throws IOException, InterruptedException {
+        Duration duration = sample == null
+                ? Duration.ZERO
+                : Comparators.max(MIN_WARMUP_DURATION, Comparators.min(options.minimumDuration(), MAX_WARMUP_DURATION));
+        int scanCount = options.scanCount() == 0 ? 0 : options.warmupScanCount();
+        runPhase("warm-up", scanCount, duration, sample, ~options.seed(), files.getTemporaryDirectory());
     }
 
     private Phase runPhase(

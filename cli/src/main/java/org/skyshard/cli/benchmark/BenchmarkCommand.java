@@ -84,10 +84,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     "The scans to repeat one at a time, for slowdowns: templates (default; one of each), all or none.")
     private String soloRuns = "templates";
 
-    @Option(
-            names = "--warmup",
-            paramLabel = "N",
-            description = "Scans before the measurement; default: 80, or 0 for none.")
+    @Option(names = "--warmup", paramLabel = "N", description = "Scans before the measurement; default: 80.")
     private int warmupScanCount = MIX_SIZE;
 
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the constants and the order; default: random.")
