@@ -6,7 +6,6 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -18,14 +17,17 @@ import org.skyshard.plan.PlanTypes;
  * keeps the distinct values inside and gives the exact result.
  */
 final class HistogramAccumulator implements Accumulator {
-    private static final int BUCKET_LIMIT = 1 << 14;
-    private static final int BYTES_PER_BUCKET = 56;
+
     private static final int BYTES_PER_GROUP = 256;
 
     private final DataType type;
     private final boolean exact;
     private final List<KeyHistogram> histograms = new ArrayList<>();
-    private long bucketCount;
+    private final CountAccumulator totalCounts = new CountAccumulator();
+    /** The values under the lower bound. */
+    private final CountAccumulator belowCounts = new CountAccumulator();
+
+    private long histogramBytes;
 
     HistogramAccumulator(DataType type, boolean exact) {
         this.type = type;
@@ -35,49 +37,45 @@ final class HistogramAccumulator implements Accumulator {
     @Override
     public void resize(int groupCapacity) {
         while (histograms.size() < groupCapacity) {
-            histograms.add(new KeyHistogram(exact ? Integer.MAX_VALUE : BUCKET_LIMIT));
+            histograms.add(new KeyHistogram(exact));
         }
+        totalCounts.resize(groupCapacity);
+        belowCounts.resize(groupCapacity);
     }
 
     @Override
     public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
-        long[] keys = Workspace.getInstance(rows.getCount()).keys;
+        int count = rows.getCount();
+        long[] keys = Workspace.getInstance(count).keys;
         OrderedKeys.gatherKeys(arguments.getFirst(), rows, keys, valid);
+        totalCounts.addPositions(grouping, valid);
+        if (arguments.size() > 1) {
+            excludeOutsideBounds(keys, arguments, rows, grouping, valid);
+        }
         int[] groupIds = grouping.getGroupIds();
-        int[] indexes = rows.getRows();
-        double[] lowerBounds = arguments.size() > 1 ? ((DoubleColumn) arguments.get(1)).values() : null;
-        double[] upperBounds = arguments.size() > 1 ? ((DoubleColumn) arguments.get(2)).values() : null;
-        for (int i = 0; i < rows.getCount(); i++) {
-            if (!Bitmaps.isSet(valid, i)) {
-                continue;
+        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
+            for (long bits = valid[word]; bits != 0; bits &= bits - 1) {
+                int i = (word << 6) + Long.numberOfTrailingZeros(bits);
+                histogramBytes += histograms.get(groupIds[i]).addKey(keys[i], 1);
             }
-            KeyHistogram histogram = histograms.get(groupIds[i]);
-            if (lowerBounds != null && upperBounds != null) {
-                double value = OrderedKeys.convertToDouble(keys[i], type);
-                int below = value < lowerBounds[indexes[i]] ? 1 : 0;
-                int above = value > upperBounds[indexes[i]] ? 1 : 0;
-                if (below + above != 0) {
-                    histogram.addOutsideRange(below, above);
-                    continue;
-                }
-            }
-            bucketCount -= histogram.getBucketCount();
-            histogram.addKey(keys[i]);
-            bucketCount += histogram.getBucketCount();
         }
     }
 
     @Override
     public void writeState(int group, StateWriter output) {
+        totalCounts.writeState(group, output);
+        belowCounts.writeState(group, output);
         histograms.get(group).writeState(output);
     }
 
     @Override
     public void mergeState(int group, StateReader input) {
         KeyHistogram histogram = histograms.get(group);
-        bucketCount -= histogram.getBucketCount();
+        totalCounts.mergeState(group, input);
+        belowCounts.mergeState(group, input);
+        histogramBytes -= histogram.getRetainedBytes();
         histogram.mergeState(input);
-        bucketCount += histogram.getBucketCount();
+        histogramBytes += histogram.getRetainedBytes();
     }
 
     @Override
@@ -85,17 +83,19 @@ final class HistogramAccumulator implements Accumulator {
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
         for (int i = 0; i < count; i++) {
             KeyHistogram histogram = histograms.get(groups[i]);
-            if (histogram.getTotalCount() == 0) {
+            long totalCount = totalCounts.getCount(groups[i]);
+            long belowCount = belowCounts.getCount(groups[i]);
+            if (totalCount == 0) {
                 results.appendNull();
                 continue;
             }
-            PercentileRanks ranks = PercentileRanks.computeRanks(call, histogram.getTotalCount());
+            PercentileRanks ranks = PercentileRanks.computeRanks(call, totalCount);
             if (exact) {
-                long lowerKey = histogram.findLowerKey(ranks.lower());
-                long upperKey = histogram.findLowerKey(ranks.upper());
+                long lowerKey = histogram.findLowerKey(ranks.lower() - belowCount);
+                long upperKey = histogram.findLowerKey(ranks.upper() - belowCount);
                 PercentileAccumulator.appendPercentile(call, type, ranks, lowerKey, upperKey, results);
             } else {
-                results.appendDouble(computeBound(call, histogram, ranks));
+                results.appendDouble(computeBound(call, groups[i], ranks));
             }
         }
         return results.build();
@@ -103,19 +103,36 @@ final class HistogramAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return bucketCount * BYTES_PER_BUCKET + (long) histograms.size() * BYTES_PER_GROUP;
+        return histogramBytes + (long) histograms.size() * BYTES_PER_GROUP;
+    }
+
+    private void excludeOutsideBounds(
+            long[] keys, List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+        int count = rows.getCount();
+        Workspace workspace = Workspace.getInstance(count);
+        double[] values = workspace.firstValues;
+        for (int i = 0; i < count; i++) {
+            values[i] = OrderedKeys.convertToDouble(keys[i], type);
+        }
+        double[] bounds = workspace.secondValues;
+        rows.gatherDoubles(arguments.get(1), bounds, valid);
+        belowCounts.addPositions(grouping, ValueKernels.removeLess(values, bounds, count, valid));
+        rows.gatherDoubles(arguments.get(2), bounds, valid);
+        ValueKernels.removeLess(bounds, values, count, valid);
     }
 
     /** The bounds enclose the ranks of both kinds of percentile. */
-    private double computeBound(AggregateCall call, KeyHistogram histogram, PercentileRanks continuousRanks) {
+    private double computeBound(AggregateCall call, int group, PercentileRanks continuousRanks) {
+        KeyHistogram histogram = histograms.get(group);
+        long belowCount = belowCounts.getCount(group);
         AggregateCall discreteCall =
                 call.toBuilder().setFunction(AggregateFunction.PERCENTILE_DISC).build();
-        long discreteRank = PercentileRanks.computeRanks(discreteCall, histogram.getTotalCount())
+        long discreteRank = PercentileRanks.computeRanks(discreteCall, totalCounts.getCount(group))
                 .lower();
         boolean lower = call.getFunction() == AggregateFunction.PERCENTILE_LOWER_BOUND;
         long key = lower
-                ? histogram.findLowerKey(Math.min(continuousRanks.lower(), discreteRank))
-                : histogram.findUpperKey(Math.max(continuousRanks.upper(), discreteRank));
+                ? histogram.findLowerKey(Math.min(continuousRanks.lower(), discreteRank) - belowCount)
+                : histogram.findUpperKey(Math.max(continuousRanks.upper(), discreteRank) - belowCount);
         double bound = OrderedKeys.convertToDouble(key, type);
         // The bucket of an infinity extends into the bit patterns of NaN.
         if (Double.isNaN(bound)) {

@@ -1,83 +1,88 @@
 package org.skyshard.executor.aggregate;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /**
- * Counts {@link OrderedKeys} in buckets of equal {@code key >> shift}. The shift is the least at which the number of
- * occupied buckets is within the limit, so the histogram does not depend on the order of the keys or of merges. Keys
- * outside the range of interest are only counted.
+ * Counts {@link OrderedKeys} in buckets of equal {@code key >> shift}. Consecutive buckets form a page, and only pages
+ * with a key exist. The shift is the least at which their number is within the limit, so the histogram does not depend
+ * on the order of the keys or of merges.
  */
 final class KeyHistogram {
-    private final int bucketLimit;
-    private Long2LongOpenHashMap buckets = new Long2LongOpenHashMap(2);
+    private static final int BOUNDED_PAGE_BITS = 6;
+    private static final int BOUNDED_PAGE_LIMIT = 512;
+    private static final int BYTES_PER_DIRECTORY_ENTRY = 64;
+    private static final int ABSENT = -1;
+
+    private final int pageBits;
+    private final int pageLimit;
+    /** Maps {@code key >> shift >> pageBits} to the index in {@link #counts} of the page's first bucket. */
+    private Long2IntOpenHashMap pages = createDirectory();
+
+    private long[] counts = new long[0];
     private int shift;
-    private long belowCount;
-    private long totalCount;
-    private long @Nullable [] sortedBuckets;
 
-    KeyHistogram(int bucketLimit) {
-        this.bucketLimit = bucketLimit;
+    /** An exact histogram has one bucket for each distinct key; the other kind has a bounded size. */
+    KeyHistogram(boolean exact) {
+        pageBits = exact ? 0 : BOUNDED_PAGE_BITS;
+        pageLimit = exact ? Integer.MAX_VALUE : BOUNDED_PAGE_LIMIT;
     }
 
-    void addKey(long key) {
-        totalCount++;
-        addToBucket(key >> shift, 1);
+    /** Returns the change of {@link #getRetainedBytes}. */
+    long addKey(long key, long count) {
+        long bucket = key >> shift;
+        int pageStart = pages.get(bucket >> pageBits);
+        if (pageStart == ABSENT) {
+            long previousBytes = getRetainedBytes();
+            addToNewPage(key, count);
+            return getRetainedBytes() - previousBytes;
+        }
+        counts[pageStart + ((int) bucket & (1 << pageBits) - 1)] += count;
+        return 0;
     }
 
-    void addOutsideRange(long countBelow, long countAbove) {
-        belowCount += countBelow;
-        totalCount += countBelow + countAbove;
-    }
-
-    long getTotalCount() {
-        return totalCount;
-    }
-
+    /** Writes the shift, the page count, and each page's number and counts, in ascending order. */
     void writeState(StateWriter output) {
-        output.writeCount(totalCount);
-        output.writeCount(belowCount);
         output.writeByte(shift);
-        output.writeCount(buckets.size());
-        buckets.long2LongEntrySet().fastForEach(entry -> {
-            output.writeLong(entry.getLongKey());
-            output.writeCount(entry.getLongValue());
-        });
+        output.writeCount(pages.size());
+        for (long page : sortPages()) {
+            output.writeLong(page);
+            for (int index = pages.get(page), end = index + (1 << pageBits); index < end; index++) {
+                output.writeCount(counts[index]);
+            }
+        }
     }
 
     void mergeState(StateReader input) {
-        totalCount += input.readCount();
-        belowCount += input.readCount();
         int inputShift = input.readByte();
-        while (shift < inputShift) {
-            halveResolution();
+        if (inputShift > shift) {
+            increaseShift(inputShift);
         }
-        int bucketCount = (int) input.readCount();
-        // Inserting in another table's iteration order is quadratic while this table is the smaller one.
-        buckets.ensureCapacity(buckets.size() + bucketCount);
-        for (int i = 0; i < bucketCount; i++) {
-            addToBucket(input.readLong() >> shift - inputShift, input.readCount());
+        for (long remaining = input.readCount(); remaining > 0; remaining--) {
+            long firstBucket = input.readLong() << pageBits;
+            for (int offset = 0; offset < 1 << pageBits; offset++) {
+                long count = input.readCount();
+                if (count > 0) {
+                    addKey(firstBucket + offset << inputShift, count);
+                }
+            }
         }
     }
 
-    /** Returns the least key of the bucket that holds a rank. */
+    /** Returns the least key of the bucket that holds a rank, counted from 0. */
     long findLowerKey(long rank) {
-        if (sortedBuckets == null) {
-            sortedBuckets = buckets.keySet().toLongArray();
-            Arrays.sort(sortedBuckets);
-        }
-        long remaining = rank - belowCount;
-        for (int i = 0; remaining >= 0 && i < sortedBuckets.length; i++) {
-            remaining -= buckets.get(sortedBuckets[i]);
-            if (remaining < 0) {
-                return sortedBuckets[i] << shift;
+        long remaining = rank;
+        for (long page : sortPages()) {
+            for (int offset = 0, pageStart = pages.get(page); remaining >= 0 && offset < 1 << pageBits; offset++) {
+                remaining -= counts[pageStart + offset];
+                if (remaining < 0) {
+                    return (page << pageBits) + offset << shift;
+                }
             }
         }
-        throw new SkyshardException(
-                ErrorCode.INTERNAL, "percentile rank " + rank + " of " + totalCount + " is outside its bounds");
+        throw new SkyshardException(ErrorCode.INTERNAL, "a percentile lies outside its bounds, at rank " + rank);
     }
 
     /** Returns the greatest key of the bucket that holds a rank. */
@@ -85,23 +90,55 @@ final class KeyHistogram {
         return findLowerKey(rank) | (1L << shift) - 1;
     }
 
-    int getBucketCount() {
-        return buckets.size();
+    long getRetainedBytes() {
+        return 8L * counts.length + (long) BYTES_PER_DIRECTORY_ENTRY * pages.size();
     }
 
-    private void addToBucket(long bucket, long count) {
-        buckets.addTo(bucket, count);
-        sortedBuckets = null;
-        while (buckets.size() > bucketLimit) {
-            halveResolution();
+    private void addToNewPage(long key, long count) {
+        int pageStart = pages.size() << pageBits;
+        if (pageStart == counts.length) {
+            counts = Arrays.copyOf(counts, pages.size() + pages.size() / 2 + 1 << pageBits);
+        }
+        pages.put(key >> shift >> pageBits, pageStart);
+        addKey(key, count);
+        if (pages.size() > pageLimit) {
+            // The least shift that joins two pages.
+            long[] sorted = sortPages();
+            int leastDifferentBitCount = Long.SIZE;
+            for (int index = 1; index < sorted.length; index++) {
+                int bitCount = Long.SIZE - Long.numberOfLeadingZeros(sorted[index] ^ sorted[index - 1]);
+                leastDifferentBitCount = Math.min(leastDifferentBitCount, bitCount);
+            }
+            increaseShift(shift + leastDifferentBitCount);
         }
     }
 
-    private void halveResolution() {
-        Long2LongOpenHashMap merged = new Long2LongOpenHashMap(buckets.size(), 0.5f);
-        buckets.long2LongEntrySet().fastForEach(entry -> merged.addTo(entry.getLongKey() >> 1, entry.getLongValue()));
-        buckets = merged;
-        sortedBuckets = null;
-        shift++;
+    private void increaseShift(int newShift) {
+        Long2IntOpenHashMap previousPages = pages;
+        long[] previousCounts = counts;
+        int previousShift = shift;
+        long[] sorted = sortPages();
+        pages = createDirectory();
+        counts = new long[previousCounts.length];
+        shift = newShift;
+        for (long page : sorted) {
+            for (int offset = 0, pageStart = previousPages.get(page); offset < 1 << pageBits; offset++) {
+                if (previousCounts[pageStart + offset] > 0) {
+                    addKey((page << pageBits) + offset << previousShift, previousCounts[pageStart + offset]);
+                }
+            }
+        }
+    }
+
+    private long[] sortPages() {
+        long[] sorted = pages.keySet().toLongArray();
+        Arrays.sort(sorted);
+        return sorted;
+    }
+
+    private static Long2IntOpenHashMap createDirectory() {
+        Long2IntOpenHashMap directory = new Long2IntOpenHashMap(2, Long2IntOpenHashMap.VERY_FAST_LOAD_FACTOR);
+        directory.defaultReturnValue(ABSENT);
+        return directory;
     }
 }

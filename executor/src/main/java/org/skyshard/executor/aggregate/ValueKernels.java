@@ -101,4 +101,21 @@ final class ValueKernels {
         }
         return Long.SIZE - Long.numberOfLeadingZeros(usedBits.reduceLanes(VectorOperators.OR));
     }
+
+    /** Clears the positions in {@code valid} at which {@code left} is less than {@code right}, and returns them. */
+    static long[] removeLess(double[] left, double[] right, int count, long[] valid) {
+        long[] removed = new long[valid.length];
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += LANES) {
+                bits |= DoubleVector.fromArray(DOUBLES, left, start + i)
+                                .lt(DoubleVector.fromArray(DOUBLES, right, start + i))
+                                .toLong()
+                        << i;
+            }
+            removed[start >>> 6] = valid[start >>> 6] & bits;
+            valid[start >>> 6] &= ~bits;
+        }
+        return removed;
+    }
 }
