@@ -124,25 +124,24 @@ public final class ExpressionGraph {
     }
 
     private Node createKernelNode(Object signature, Operation operation, Node[] arguments) {
+        int[] variables = new int[arguments.length];
         int variableCount = 0;
-        int variableIndex = 0;
+        boolean appliesToEntries = !operation.canFail() && operation.nanosPerRow() > Operation.SCALAR_NANOS;
         for (int index = 0; index < arguments.length; index++) {
             if (!(arguments[index] instanceof ConstantNode)) {
-                variableCount++;
-                variableIndex = index;
+                variables[variableCount++] = index;
+                appliesToEntries &= arguments[index].type == DataType.VARCHAR;
             }
         }
         if (variableCount == 0) {
             return foldConstants(signature, operation, arguments);
         }
-        boolean appliesToEntries = variableCount == 1
-                && arguments[variableIndex].type == DataType.VARCHAR
-                && !operation.canFail()
-                && operation.nanosPerRow() > Operation.SCALAR_NANOS;
         return new KernelNode(
                 this,
                 signature,
-                appliesToEntries ? DictionaryKernel.wrap(operation, variableIndex) : operation,
+                appliesToEntries
+                        ? DictionaryKernel.wrap(operation, Arrays.copyOf(variables, variableCount))
+                        : operation,
                 arguments);
     }
 

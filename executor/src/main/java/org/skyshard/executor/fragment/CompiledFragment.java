@@ -1,6 +1,7 @@
 package org.skyshard.executor.fragment;
 
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.Fragment;
@@ -11,10 +12,12 @@ import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.ParentMapping;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.join.JoinBuild;
+import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.ValueType;
 
 /** A stage with its views and with the join builds that are the same for all its units. */
 public final class CompiledFragment implements Fragment {
@@ -33,6 +36,7 @@ public final class CompiledFragment implements Fragment {
     @Override
     public void prepare() {
         views = new ViewPlan(stage, context);
+        getViews().analyzeTree(stage.getRoot(), this::readSingleRow);
         if (stage.getKind() != Stage.Kind.SINGLE) {
             createSharedBuilds(stage.getRoot());
         }
@@ -71,10 +75,11 @@ public final class CompiledFragment implements Fragment {
     }
 
     private void createSharedBuilds(PlanNode node) {
-        boolean sharesBuild = (node.hasJoin() || node.hasNeighborJoin())
-                && getViews().findJoin(node) == null
-                && isSameForAllUnits(node.getInputs(1));
-        if (!sharesBuild) {
+        if (getViews().findJoin(node) != null) {
+            createSharedBuilds(node.getInputs(0));
+            return;
+        }
+        if (!((node.hasJoin() || node.hasNeighborJoin()) && isSameForAllUnits(node.getInputs(1)))) {
             node.getInputsList().forEach(this::createSharedBuilds);
             return;
         }
@@ -82,9 +87,24 @@ public final class CompiledFragment implements Fragment {
         if (!sharedBuilds.containsKey(node)) {
             JoinBuild build = JoinBuild.create(node, context);
             sharedBuilds.put(node, build);
-            try (FragmentInstance instance = new CompiledInstance(this, node.getInputs(1), build, false)) {
-                instance.executeUnit(0);
-            }
+            executeSubtree(node.getInputs(1), build);
+        }
+    }
+
+    private @Nullable List<@Nullable Object> readSingleRow(PlanNode subtree) {
+        if (stage.getKind() == Stage.Kind.SINGLE
+                || !isSameForAllUnits(subtree)
+                || subtree.getOutputTypesList().contains(ValueType.BINARY)) {
+            return null;
+        }
+        SingleRowReader reader = new SingleRowReader(subtree.getOutputTypesCount());
+        executeSubtree(subtree, reader);
+        return reader.getValues();
+    }
+
+    private void executeSubtree(PlanNode subtree, Operator output) {
+        try (FragmentInstance instance = new CompiledInstance(this, subtree, output, false)) {
+            instance.executeUnit(0);
         }
     }
 

@@ -3,6 +3,7 @@ package org.skyshard.executor.fragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
@@ -76,16 +77,23 @@ final class ViewCompiler {
 
     private List<Node> compileJoin(PlanNode node, ViewJoin view, List<Node> left, List<Node> conjuncts) {
         Join join = node.getJoin();
-        Node leftKey = left.get(join.getLeftKeys(view.keyIndex()));
+
         List<Node> matchConjuncts = new ArrayList<>();
         List<Node> right = new ArrayList<>(
                 switch (view) {
                     case ViewJoin.Parent _ -> lookUpParent(node.getInputs(1), matchConjuncts);
                     case ViewJoin.Dimension dimension ->
-                        lookUpDimension(dimension, node.getInputs(1), leftKey, matchConjuncts);
+                        lookUpDimension(
+                                dimension,
+                                node.getInputs(1),
+                                left.get(join.getLeftKeys(view.keyIndex())),
+                                matchConjuncts);
+                    case ViewJoin.SingleRow row -> getConstants(row, node.getInputs(1));
                 });
-        // The keys are equal in a match, and the left one needs no lookup and has known runs.
-        right.set(join.getRightKeys(view.keyIndex()), leftKey);
+        if (view.keyIndex() != ViewJoin.NO_KEY) {
+            // The keys are equal in a match, and the left one needs no lookup and has known runs.
+            right.set(join.getRightKeys(view.keyIndex()), left.get(join.getLeftKeys(view.keyIndex())));
+        }
         for (int key = 0; key < join.getLeftKeysCount(); key++) {
             if (key != view.keyIndex()) {
                 matchConjuncts.add(Conditions.createEquality(
@@ -108,6 +116,14 @@ final class ViewCompiler {
                 .replaceAll(column ->
                         Conditions.createCase(List.of(matches, column, graph.getConstant(column.getType(), null))));
         return columns;
+    }
+
+    private List<Node> getConstants(ViewJoin.SingleRow row, PlanNode right) {
+        List<DataType> types = PlanTypes.getOutputTypes(right);
+        return IntStream.range(0, types.size())
+                .mapToObj(column ->
+                        graph.getConstant(types.get(column), row.values().get(column)))
+                .toList();
     }
 
     private List<Node> lookUpParent(PlanNode right, List<Node> matchConjuncts) {

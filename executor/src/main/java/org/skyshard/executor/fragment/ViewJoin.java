@@ -10,8 +10,18 @@ import org.skyshard.executor.kernel.Operation;
  * of an operator.
  */
 sealed interface ViewJoin {
-    /** Returns the index, among the join's key pairs, of the pair that finds the right row. */
+    int NO_KEY = -1;
+
+    /** Returns the index, among the join's key pairs, of the pair that finds the right row; or NO_KEY. */
     int keyIndex();
+
+    /** Joins without keys to a right input of one row, such as a scalar subquery, whose values become constants. */
+    record SingleRow(List<@Nullable Object> values) implements ViewJoin {
+        @Override
+        public int keyIndex() {
+            return NO_KEY;
+        }
+    }
 
     /** Joins a child table's slice to its parent's on the parent ID. */
     record Parent(int keyIndex) implements ViewJoin {}

@@ -30,20 +30,29 @@ import org.skyshard.plan.ValueType;
 
 /**
  * Identifies the views of a stage. A view is a chain of Filter, Project and {@link ViewJoin} nodes: its rows are a subset
- * of the rows of the node beneath it, its source. Immutable once constructed.
+ * of the rows of the node beneath it, its source. Immutable once analyzed.
  */
 final class ViewPlan {
     private static final int NO_COLUMN = -1;
 
     private final String sliceTable;
+    /** A stage that reads a few objects or regions joins too few rows to repay a pass over a replicated table. */
+    private final boolean readsFewRows;
+
     private final FragmentContext context;
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
 
-    /** Reads the replicated tables that views use. */
+    @FunctionalInterface
+    interface SubtreeReader {
+        /** Returns the values of an analyzed subtree if it has the same one row in all units, and otherwise null. */
+        @Nullable
+        List<@Nullable Object> readSingleRow(PlanNode subtree);
+    }
+
     ViewPlan(Stage stage, FragmentContext context) {
         sliceTable = stage.getSliceTable();
+        readsFewRows = stage.getConstraintsList().stream().anyMatch(constraint -> !constraint.hasRange());
         this.context = context;
-        analyzeTree(stage.getRoot());
     }
 
     /** Returns the source of the longest view that ends at the node; the node itself if there is no such view. */
@@ -64,13 +73,20 @@ final class ViewPlan {
         return node.hasScan() && node.getScan().getSource() == source;
     }
 
-    private void analyzeTree(PlanNode node) {
+    /**
+     * Finds the joins that can be views, from the leaves up, and reads the replicated tables that they use.
+     */
+    void analyzeTree(PlanNode node, SubtreeReader reader) {
         for (PlanNode input : node.getInputsList()) {
-            analyzeTree(input);
+            analyzeTree(input, reader);
         }
         Join join = node.getJoin();
         if (!node.hasJoin() || join.getType() == JoinType.RIGHT || join.getType() == JoinType.FULL) {
             return;
+        }
+        List<@Nullable Object> values = join.getLeftKeysCount() == 0 ? reader.readSingleRow(node.getInputs(1)) : null;
+        if (values != null) {
+            joins.put(node, new ViewJoin.SingleRow(values));
         }
         for (int key = 0; key < join.getLeftKeysCount() && !joins.containsKey(node); key++) {
             ViewJoin view = isParentKey(node, key) ? new ViewJoin.Parent(key) : findDimension(node, key);
@@ -127,8 +143,8 @@ final class ViewPlan {
         for (int column = 0; column < types.size(); column++) {
             columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
         }
-        return new ViewJoin.Dimension(
-                key, rowLookup.get(), columns, createRowTest(node.getInputs(1), columns, data.getRowCount()));
+        Operation rowTest = readsFewRows ? null : createRowTest(node.getInputs(1), columns, data.getRowCount());
+        return new ViewJoin.Dimension(key, rowLookup.get(), columns, rowTest);
     }
 
     /**
@@ -179,7 +195,8 @@ final class ViewPlan {
             return traceColumn(left, column);
         }
         Join join = node.getJoin();
-        boolean isRightKey = column - left.getOutputTypesCount() == join.getRightKeys(view.keyIndex());
+        boolean isRightKey = view.keyIndex() != ViewJoin.NO_KEY
+                && column - left.getOutputTypesCount() == join.getRightKeys(view.keyIndex());
         return isRightKey && join.getType() == JoinType.INNER
                 ? traceColumn(left, join.getLeftKeys(view.keyIndex()))
                 : NO_COLUMN;

@@ -10,65 +10,112 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 
 /**
- * Applies a function of one VARCHAR column to each dictionary entry once, and looks the rows' results up by code.
- * The function cannot fail, and its other arguments are constant. For one thread.
+ * Applies a function of VARCHAR columns once to each combination of their dictionary entries and NULL, and looks the
+ * rows' results up by code. The function cannot fail, and its other arguments are constant. For one thread.
  */
 public final class DictionaryKernel implements Kernel {
+    /** Few enough combinations to compute them all even for a single row. */
+    private static final int SMALL_COMBINATION_COUNT = 10;
+
     private final Kernel function;
-    private final int columnIndex;
-    private @Nullable BytesDictionary dictionary;
-    /** The result for NULL, then one for each entry. */
+    private final int[] columnIndexes;
+    private final @Nullable BytesDictionary[] dictionaries;
+    /** Indexed in mixed radix, with the first column most significant and each digit a code plus one. */
     private @Nullable ColumnVector results;
 
-    private DictionaryKernel(Kernel function, int columnIndex) {
+    private int combinationCount;
+
+    private DictionaryKernel(Kernel function, int[] columnIndexes) {
         this.function = function;
-        this.columnIndex = columnIndex;
+        this.columnIndexes = columnIndexes;
+        dictionaries = new BytesDictionary[columnIndexes.length];
     }
 
-    public static Operation wrap(Operation operation, int columnIndex) {
+    /** @param columnIndexes the arguments that are not constant */
+    public static Operation wrap(Operation operation, int[] columnIndexes) {
         return new Operation(
-                new DictionaryKernel(operation.kernel(), columnIndex), operation.type(), 2 * Operation.SIMD_NANOS);
+                new DictionaryKernel(operation.kernel(), columnIndexes), operation.type(), 2 * Operation.SIMD_NANOS);
     }
 
     @Override
     public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        BytesColumn column = (BytesColumn) arguments[columnIndex];
-        if (results == null || column.dictionary() != dictionary) {
-            if (column.dictionary().size() > 2L * rowCount + 8) {
-                return function.apply(arguments, rowCount, output);
+        ColumnVector table = loadResults(arguments, rowCount);
+        if (table == null) {
+            return function.apply(arguments, rowCount, output);
+        }
+        VectorBuffer scratch = output.createScratch();
+        int[] codes = combineCodes(arguments, rowCount, scratch);
+        ColumnVector result;
+        if (table instanceof BooleanColumn(long[] values, long[] nulls)) {
+            result = new BooleanColumn(
+                    lookUpBits(values, codes, rowCount, output.getBitmap(rowCount)),
+                    nulls == null ? null : lookUpBits(nulls, codes, rowCount, Bitmaps.allocate(rowCount)));
+        } else {
+            int[] rows = scratch.getInts(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                rows[row] = codes[row] + 1;
             }
-            results = applyToEntries(arguments, column.dictionary());
-            dictionary = column.dictionary();
+            result = Vectors.gather(table, rows, rowCount);
         }
-        int[] codes = column.codes();
-        if (results instanceof BooleanColumn(long[] values, long[] nulls)) {
-            int size = column.dictionary().size();
-            return new BooleanColumn(
-                    lookUpBits(values, size, codes, rowCount, output.getBitmap(rowCount)),
-                    nulls == null ? null : lookUpBits(nulls, size, codes, rowCount, Bitmaps.allocate(rowCount)));
-        }
-        int[] rows = new int[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            rows[row] = codes[row] + 1;
-        }
-        return Vectors.gather(results, rows, rowCount);
+        scratch.release();
+        return result;
     }
 
-    private ColumnVector applyToEntries(ColumnVector[] arguments, BytesDictionary entries) {
-        int count = entries.size() + 1;
-        int[] codes = new int[count];
-        Arrays.setAll(codes, index -> index - 1);
-        ColumnVector[] entryArguments = new ColumnVector[arguments.length];
-        for (int index = 0; index < arguments.length; index++) {
-            entryArguments[index] = index == columnIndex
-                    ? new BytesColumn(codes, entries)
-                    : Vectors.gather(arguments[index], new int[count], count);
+    /** Returns null if there are too many combinations for the rows. */
+    private @Nullable ColumnVector loadResults(ColumnVector[] arguments, int rowCount) {
+        double count = 1;
+        for (int column = 0; column < columnIndexes.length; column++) {
+            BytesDictionary dictionary = getColumn(arguments, column).dictionary();
+            count *= dictionary.size() + 1.0;
+            if (dictionary != dictionaries[column]) {
+                dictionaries[column] = dictionary;
+                results = null;
+            }
         }
-        return function.apply(entryArguments, count, new VectorBuffer(new BufferPool()));
+        if (results == null && count <= 2.0 * rowCount + SMALL_COMBINATION_COUNT) {
+            combinationCount = (int) count;
+            results = applyToCombinations(arguments);
+        }
+        return results;
     }
 
-    private static long[] lookUpBits(long[] table, int entryCount, int[] codes, int rowCount, long[] bitmap) {
-        if (entryCount < Integer.SIZE) {
+    private ColumnVector applyToCombinations(ColumnVector[] arguments) {
+        ColumnVector[] combinations = new ColumnVector[arguments.length];
+        Arrays.setAll(
+                combinations, index -> Vectors.gather(arguments[index], new int[combinationCount], combinationCount));
+        int stride = combinationCount;
+        for (int column = 0; column < columnIndexes.length; column++) {
+            BytesColumn values = getColumn(combinations, column);
+            int radix = values.dictionary().size() + 1;
+            stride /= radix;
+            for (int index = 0; index < combinationCount; index++) {
+                values.codes()[index] = index / stride % radix - 1;
+            }
+        }
+        return function.apply(combinations, combinationCount, new VectorBuffer(new BufferPool()));
+    }
+
+    /** Returns each row's index in the results, minus one. */
+    private int[] combineCodes(ColumnVector[] arguments, int rowCount, VectorBuffer scratch) {
+        int[] codes = getColumn(arguments, 0).codes();
+        for (int column = 1; column < columnIndexes.length; column++) {
+            int[] digits = getColumn(arguments, column).codes();
+            int radix = getColumn(arguments, column).dictionary().size() + 1;
+            int[] combined = scratch.getInts(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                combined[row] = (codes[row] + 1) * radix + digits[row];
+            }
+            codes = combined;
+        }
+        return codes;
+    }
+
+    private BytesColumn getColumn(ColumnVector[] arguments, int column) {
+        return (BytesColumn) arguments[columnIndexes[column]];
+    }
+
+    private long[] lookUpBits(long[] table, int[] codes, int rowCount, long[] bitmap) {
+        if (combinationCount <= Integer.SIZE) {
             BitmapKernels.lookUpSmallTable((int) table[0], codes, rowCount, bitmap);
         } else {
             BitmapKernels.lookUpTable(table, codes, rowCount, bitmap);

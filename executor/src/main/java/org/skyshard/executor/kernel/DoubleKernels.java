@@ -93,9 +93,9 @@ public final class DoubleKernels {
                 });
             case LN -> createUnary(SCALAR_NANOS, Logarithm.NATURAL::compute);
             case LOG10 -> createUnary(SCALAR_NANOS, Logarithm.DECIMAL::compute);
-            case EXP -> createCall(StrictMath::exp);
-            case SIN -> createCall(StrictMath::sin);
-            case COS -> createCall(StrictMath::cos);
+            case EXP -> createUnary(SCALAR_NANOS, Exponential::compute);
+            case SIN -> createUnary(SCALAR_NANOS, Sine::computeSines);
+            case COS -> createUnary(SCALAR_NANOS, Sine::computeCosines);
             case TAN -> createCall(StrictMath::tan);
             case COT -> createCall(value -> value == 0 ? Double.NaN : 1 / StrictMath.tan(value));
             case ASIN -> createCall(StrictMath::asin);
@@ -103,7 +103,7 @@ public final class DoubleKernels {
             case ATAN -> createCall(StrictMath::atan);
             case ATAN2 -> createBinaryCall(CALL_NANOS, StrictMath::atan2);
             case MOD -> createBinaryCall(CALL_NANOS, (left, right) -> left % right);
-            case POWER -> createBinaryCall(CALL_NANOS, Power::compute);
+            case POWER -> new Operation(Power::computeVectors, DataType.DOUBLE, 4 * SCALAR_NANOS);
             case GREATEST ->
                 createBinary(
                         SIMD_NANOS,

@@ -6,6 +6,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logarithms within 0.55 ulp, so exact at powers of ten. The scalar and SIMD forms perform the same IEEE operations in
@@ -85,15 +86,24 @@ public enum Logarithm {
 
     /** The arrays are distinct. */
     void compute(double[] values, int rowCount, double[] results) {
+        compute(values, rowCount, results, null);
+    }
+
+    /** Also stores each {@link #computeRemainder}, if there is an array for them. */
+    void compute(double[] values, int rowCount, double[] results, double @Nullable [] remainders) {
         int vectorEnd = DOUBLES.loopBound(rowCount);
-        boolean hasExtremeValue = computeNormal(values, vectorEnd, results);
+        // The results overwrite the remainders if there is no array for those, which keeps the loop free of branches.
+        boolean hasExtremeValue = computeNormal(values, vectorEnd, results, remainders == null ? results : remainders);
         for (int row = hasExtremeValue ? 0 : vectorEnd; row < rowCount; row++) {
             results[row] = compute(values[row]);
+            if (remainders != null) {
+                remainders[row] = computeRemainder(values[row]);
+            }
         }
     }
 
     /** Returns true if some value is subnormal or infinite, whose result is then wrong. */
-    private boolean computeNormal(double[] values, int endRow, double[] results) {
+    private boolean computeNormal(double[] values, int endRow, double[] results, double[] remainders) {
         boolean hasExtremeValue = false;
         for (int row = 0; row < endRow; row += DOUBLES.length()) {
             DoubleVector value = DoubleVector.fromArray(DOUBLES, values, row);
@@ -130,8 +140,11 @@ public enum Logarithm {
             error = exponent.fma(
                     DoubleVector.broadcast(DOUBLES, exponentLow),
                     ratio.fma(DoubleVector.broadcast(DOUBLES, scaleLow), error));
+            DoubleVector correction = tail.fma(scale, error);
+            DoubleVector result = sum.add(correction);
+            sum.sub(result).add(correction).intoArray(remainders, row);
             DoubleVector.broadcast(DOUBLES, Double.NaN)
-                    .blend(sum.add(tail.fma(scale, error)), value.compare(VectorOperators.GT, 0.0))
+                    .blend(result, value.compare(VectorOperators.GT, 0.0))
                     .intoArray(results, row);
             hasExtremeValue |= value.compare(VectorOperators.GT, 0.0)
                     .and(value.compare(VectorOperators.LT, Double.MIN_NORMAL))

@@ -1,59 +1,80 @@
 package org.skyshard.executor.kernel;
 
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+
 /**
  * POWER, within one ulp, from IEEE operations in a fixed order. It is {@code exp(exponent * ln(base))} with the
- * logarithm and the product in twice the precision, which is accurate enough for moderate exponents and several times
+ * logarithm and the product in twice the precision, which is accurate enough for moderate exponents and many times
  * faster than {@link StrictMath#pow}.
  */
 final class Power {
     /** The logarithm's absolute error is multiplied by the exponent. */
     private static final double MAXIMUM_EXPONENT = 24;
-    /** The result is then a normal number. */
-    private static final double MAXIMUM_LOGARITHM = 700;
-
     /** The greatest power of ten that a double holds exactly. */
     private static final int MAXIMUM_EXACT_DIGITS = 22;
-
-    private static final double LN_2 = 0.6931471805599453;
-    private static final double LN_2_REMAINDER = 2.3190468138462996e-17;
 
     private Power() {}
 
     /** Returns NaN if an argument is NaN, and outside the domain, which excludes a negative power of zero. */
     static double compute(double base, double exponent) {
-        if (base == 10 && exponent < 0 && exponent >= -MAXIMUM_EXACT_DIGITS && exponent == Math.rint(exponent)) {
-            // One correctly rounded division, so that the result equals a literal such as 1e-21.
-            return 1 / compute(base, -exponent);
+        double logarithm = Logarithm.NATURAL.compute(base);
+        double product = exponent * logarithm;
+        return isRegular(base, exponent, product)
+                ? Exponential.computeModerate(
+                        product, getProductError(exponent, logarithm, Logarithm.NATURAL.computeRemainder(base)))
+                : computeSpecial(base, exponent);
+    }
+
+    /** The kernel, with the bits of {@link #compute(double, double)}. */
+    static ColumnVector computeVectors(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        double[] bases = ((DoubleColumn) arguments[0]).values();
+        double[] exponents = ((DoubleColumn) arguments[1]).values();
+        double[] results = output.getDoubles(rowCount);
+        VectorBuffer scratch = output.createScratch();
+        double[] products = scratch.getDoubles(rowCount);
+        Logarithm.NATURAL.compute(bases, rowCount, products, results);
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = getProductError(exponents[row], products[row], results[row]);
+            products[row] *= exponents[row];
         }
-        if (base > 0 && Math.abs(exponent) <= MAXIMUM_EXPONENT && exponent != 2 && exponent != 0.5) {
-            double logarithm = Logarithm.NATURAL.compute(base);
-            double product = exponent * logarithm;
-            if (Math.abs(product) < MAXIMUM_LOGARITHM) {
-                double error = Math.fma(exponent, logarithm, -product);
-                return computeExponential(product, Math.fma(exponent, Logarithm.NATURAL.computeRemainder(base), error));
+        Exponential.computeModerate(products, results, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (!isRegular(bases[row], exponents[row], products[row])) {
+                results[row] = computeSpecial(bases[row], exponents[row]);
             }
         }
+        scratch.release();
+        return new DoubleColumn(results);
+    }
+
+    private static double getProductError(double exponent, double logarithm, double remainder) {
+        return Math.fma(exponent, remainder, Math.fma(exponent, logarithm, -(exponent * logarithm)));
+    }
+
+    private static boolean isRegular(double base, double exponent, double product) {
+        return Math.abs(product) < Exponential.MAXIMUM_ARGUMENT
+                && Math.abs(exponent) <= MAXIMUM_EXPONENT
+                && exponent != 2
+                && exponent != 0.5
+                && !isDecimalFraction(base, exponent);
+    }
+
+    private static boolean isDecimalFraction(double base, double exponent) {
+        return base == 10 && exponent == Math.rint(exponent) && exponent < 0 && exponent >= -MAXIMUM_EXACT_DIGITS;
+    }
+
+    private static double computeSpecial(double base, double exponent) {
         if (Double.isNaN(base) || Double.isNaN(exponent) || base == 0 && exponent < 0) {
             return Double.NaN;
         }
+        if (isDecimalFraction(base, exponent)) {
+            // One correctly rounded division, so that the result equals a literal such as 1e-21.
+            return 1 / compute(base, -exponent);
+        }
+        if (base < 0 && exponent == Math.rint(exponent) && Math.abs(exponent) <= MAXIMUM_EXPONENT) {
+            return (((long) exponent & 1) == 0 ? 1 : -1) * compute(-base, exponent);
+        }
         return Math.abs(base) == 1 && Double.isInfinite(exponent) ? 1 : StrictMath.pow(base, exponent);
-    }
-
-    /** Returns {@code exp(high + low)}, from the Taylor series of the remainder after a multiple of ln(2). */
-    private static double computeExponential(double high, double low) {
-        double binaryExponent = Math.rint(high * (1 / LN_2));
-        double reduced = Math.fma(-binaryExponent, LN_2, high);
-        double reducedLow = Math.fma(-binaryExponent, LN_2_REMAINDER, low);
-        double square = reduced * reduced;
-        double odd = Math.fma(Math.fma(square, 1.0 / 6227020800L, 1.0 / 39916800), square, 1.0 / 362880);
-        odd = Math.fma(Math.fma(Math.fma(odd, square, 1.0 / 5040), square, 1.0 / 120), square, 1.0 / 6);
-        double even = Math.fma(Math.fma(square, 1.0 / 87178291200L, 1.0 / 479001600), square, 1.0 / 3628800);
-        even = Math.fma(Math.fma(Math.fma(even, square, 1.0 / 40320), square, 1.0 / 720), square, 1.0 / 24);
-        double series = Math.fma(even, square, odd * reduced);
-        double tail = Math.fma(square, 0.5, square * series);
-        double sum = 1 + reduced;
-        double error = (1 - sum) + reduced;
-        double result = sum + (tail + Math.fma(reducedLow, sum + tail, error));
-        return result * Double.longBitsToDouble((long) binaryExponent + Double.MAX_EXPONENT << 52);
     }
 }

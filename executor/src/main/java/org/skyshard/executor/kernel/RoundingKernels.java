@@ -71,7 +71,8 @@ public final class RoundingKernels {
         return true;
     }
 
-    private static boolean areSmall(double[] values, double limit, int rowCount) {
+    /** Returns true if no magnitude reaches the limit. */
+    static boolean areSmall(double[] values, double limit, int rowCount) {
         int row = 0;
         for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
             if (DoubleVector.fromArray(DOUBLES, values, row)

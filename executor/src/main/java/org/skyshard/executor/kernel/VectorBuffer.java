@@ -25,6 +25,11 @@ public final class VectorBuffer {
         this.pool = pool;
     }
 
+    /** Returns another buffer on the same pool, which the caller releases. */
+    VectorBuffer createScratch() {
+        return new VectorBuffer(pool);
+    }
+
     public double[] getDoubles(int rowCount) {
         double[] array = doubles != null ? doubles : pool.doubles.pollLast();
         if (array == null || array.length < rowCount) {

@@ -42,15 +42,15 @@ record ReferenceExecutor(RandomChunk chunk) {
     private List<List<Object>> executeJoin(PlanNode node) {
         Join join = node.getJoin();
         Map<Object, List<List<Object>>> rightRows = execute(node.getInputs(1)).stream()
-                .filter(row -> row.get(join.getRightKeys(0)) != null)
-                .collect(Collectors.groupingBy(row -> row.get(join.getRightKeys(0))));
+                .collect(Collectors.groupingBy(row -> getFirstKey(row, join.getRightKeysList())));
         List<List<Object>> output = new ArrayList<>();
         for (List<Object> left : execute(node.getInputs(0))) {
-            List<List<Object>> matches = rightRows.getOrDefault(left.get(join.getLeftKeys(0)), List.of()).stream()
-                    .filter(right -> matchKeys(join, left, right))
-                    .map(right -> concatenate(left, right))
-                    .filter(row -> !join.hasCondition() || ReferenceEvaluator.isTrue(join.getCondition(), row))
-                    .toList();
+            List<List<Object>> matches =
+                    rightRows.getOrDefault(getFirstKey(left, join.getLeftKeysList()), List.of()).stream()
+                            .filter(right -> matchKeys(join, left, right))
+                            .map(right -> concatenate(left, right))
+                            .filter(row -> !join.hasCondition() || ReferenceEvaluator.isTrue(join.getCondition(), row))
+                            .toList();
             if (join.getType() == JoinType.INNER || join.getType() == JoinType.LEFT) {
                 output.addAll(matches);
             }
@@ -64,8 +64,12 @@ record ReferenceExecutor(RandomChunk chunk) {
         return output;
     }
 
+    private static Object getFirstKey(List<Object> row, List<Integer> keys) {
+        return keys.stream().limit(1).map(row::get).toList();
+    }
+
     private static boolean matchKeys(Join join, List<Object> left, List<Object> right) {
-        return IntStream.range(1, join.getLeftKeysCount()).allMatch(key -> {
+        return IntStream.range(0, join.getLeftKeysCount()).allMatch(key -> {
             Object first = left.get(join.getLeftKeys(key));
             Object second = right.get(join.getRightKeys(key));
             return first == null || second == null

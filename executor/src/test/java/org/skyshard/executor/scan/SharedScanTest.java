@@ -97,13 +97,14 @@ class SharedScanTest {
     /** Generates plans over the chunk's tables. Plans with the same input types share subexpressions. */
     private record RandomPlans(Random random, Map<List<ValueType>, RandomExpressions> generators) {
         PlanNode createPlan() {
-            PlanNode input = switch (random.nextInt(9)) {
+            PlanNode input = switch (random.nextInt(10)) {
                 case 0 -> createTable(PARENT);
                 case 1, 2 -> createTable(CHILD);
                 case 3, 4 -> joinInputs(createTable(CHILD), createTable(PARENT), 0);
                 case 5 -> joinInputs(createTable(random.nextBoolean() ? CHILD : PARENT), createTable(DIMENSION), 1);
                 case 6 -> joinInputs(joinInputs(createTable(CHILD), createTable(DIMENSION), 1), createTable(PARENT), 0);
                 case 7 -> joinInputs(createTable(PARENT), createTable(random.nextBoolean() ? CHILD : PARENT), 0);
+                case 8 -> joinWithoutKeys(createTable(CHILD));
                 default -> Plans.createUnion(addFilter(createScan(CHILD)), addFilter(createScan(PARENT)));
             };
             return addProject(addFilter(input), List.of());
@@ -117,12 +118,27 @@ class SharedScanTest {
         }
 
         PlanNode joinInputs(PlanNode left, PlanNode right, int keyColumn) {
-            JoinType type = List.of(JoinType.INNER, JoinType.INNER, JoinType.LEFT, JoinType.SEMI, JoinType.ANTI)
-                    .get(random.nextInt(5));
-            Join.Builder join = createKeys(type, keyColumn, keyColumn).setParentKey(keyColumn == 0);
+
+            Join.Builder join =
+                    createKeys(chooseJoinType(), keyColumn, keyColumn).setParentKey(keyColumn == 0);
             if (random.nextInt(5) == 0) {
                 join.addLeftKeys(2).addRightKeys(2).addNullsEqual(random.nextBoolean());
             }
+            return addJoin(left, right, join);
+        }
+
+        /** The right input has no row, one row or two. */
+        PlanNode joinWithoutKeys(PlanNode left) {
+            PlanNode right = createFilter(createScan(DIMENSION), createTest(Function.LESS, ID, random.nextLong(3)));
+            return addJoin(left, right, Join.newBuilder().setType(chooseJoinType()));
+        }
+
+        JoinType chooseJoinType() {
+            return List.of(JoinType.INNER, JoinType.INNER, JoinType.LEFT, JoinType.SEMI, JoinType.ANTI)
+                    .get(random.nextInt(5));
+        }
+
+        PlanNode addJoin(PlanNode left, PlanNode right, Join.Builder join) {
             if (random.nextInt(3) == 0) {
                 PlanNode pairs = createJoin(left, right, Join.newBuilder());
                 join.setCondition(getGenerator(pairs).createExpression(ValueType.BOOLEAN, 2));
