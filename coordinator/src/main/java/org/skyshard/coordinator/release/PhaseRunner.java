@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -50,6 +51,7 @@ final class PhaseRunner {
 
     private static final Logger LOG = LoggerFactory.getLogger(PhaseRunner.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAXIMUM_CONTEXT_TRANSFERS = 64;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     private final NodeRuntime runtime;
@@ -202,6 +204,9 @@ final class PhaseRunner {
         /** The context is sent once, and only to workers that get units. */
         private final Map<String, Supplier<Acknowledgment>> contextTransfers = new HashMap<>();
 
+        /** A context with 200,000 chunks is 1.6 MB, and each transfer holds a copy. */
+        private final Semaphore contextPermits = new Semaphore(MAXIMUM_CONTEXT_TRANSFERS);
+
         private long nextCheckNanos = System.nanoTime();
 
         Dispatcher(PhaseContext context, List<UnitRequest> units, UnitQueues queues) {
@@ -249,11 +254,8 @@ final class PhaseRunner {
             if (unit == null) {
                 return;
             }
-            Supplier<Acknowledgment> contextTransfer = contextTransfers.computeIfAbsent(
-                    worker.id(),
-                    _ -> Suppliers.memoize(() -> Peers.createStub(runtime, worker)
-                            .withDeadlineAfter(REQUEST_TIMEOUT)
-                            .openPhase(context)));
+            Supplier<Acknowledgment> contextTransfer =
+                    contextTransfers.computeIfAbsent(worker.id(), _ -> Suppliers.memoize(() -> sendContext(worker)));
             UnitRequest request = units.get(unit).toBuilder()
                     .setContextId(context.getId())
                     .setUnit(unit)
@@ -263,6 +265,17 @@ final class PhaseRunner {
                 return new Completion(
                         worker, unit, Peers.createStub(runtime, worker).runUnit(request));
             }));
+        }
+
+        private Acknowledgment sendContext(NodeInfo worker) {
+            contextPermits.acquireUninterruptibly();
+            try {
+                return Peers.createStub(runtime, worker)
+                        .withDeadlineAfter(REQUEST_TIMEOUT)
+                        .openPhase(context);
+            } finally {
+                contextPermits.release();
+            }
         }
 
         /** A unit has no deadline, as its size is unknown; a paused or isolated worker leaves the membership. */

@@ -18,6 +18,9 @@ public final class ChunkPlanner {
     /** Splitting in four leaves the mean chunk at about this fraction of the target size. */
     private static final double MEAN_FILL = 0.45;
 
+    /** The fill if every split cell was just over the target. */
+    private static final double MINIMUM_FILL = 0.25;
+
     private static final int MAXIMUM_ORDER = 16;
 
     private ChunkPlanner() {}
@@ -27,7 +30,7 @@ public final class ChunkPlanner {
                 (long) (totalBytes / (MEAN_FILL * CHUNKS_PER_CORE * coreCount)),
                 MINIMUM_DEFAULT_BYTES,
                 MAXIMUM_DEFAULT_BYTES);
-        return Math.max(bytes, (long) (totalBytes / (MEAN_FILL * MAXIMUM_DEFAULT_CHUNK_COUNT)));
+        return Math.max(bytes, (long) (totalBytes / (MINIMUM_FILL * MAXIMUM_DEFAULT_CHUNK_COUNT)));
     }
 
     /** Fails early if the chunk size must give too many chunks. */
