@@ -33,3 +33,7 @@ SELECT class, tract, flags, COUNT(*) FROM object GROUP BY flags, ROLLUP ((class,
 SELECT class, COUNT(*) FROM object WHERE flags > 100 GROUP BY ROLLUP (class)
 SELECT COUNT(*) FROM object GROUP BY ()
 SELECT band, AVG(airmass), COUNT(DISTINCT visit_id) FROM visit GROUP BY band
+SELECT COUNT(object_id), COUNT(detection_id), SUM(CAST(detection_id * 1000 AS SMALLINT)) FILTER (WHERE detection_id < 30) FROM detection
+= SELECT COUNT(object_id), COUNT(detection_id), SUM(detection_id * 1000) FILTER (WHERE detection_id < 30) FROM detection
+SELECT COUNT(*) BETWEEN 50 AND 200, COUNT(DISTINCT band), COUNT(DISTINCT RAND()) = COUNT(*) FROM (SELECT band FROM detection) s WHERE RAND() < 0.1
+= SELECT TRUE, 3, TRUE

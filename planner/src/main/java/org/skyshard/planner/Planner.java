@@ -20,10 +20,13 @@ import org.skyshard.planner.physical.StagePlanner;
 import org.skyshard.planner.rewrite.Optimizer;
 import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.ParsedStatement;
+import org.skyshard.planner.syntax.QueryText;
+import org.skyshard.planner.syntax.SqlErrors;
 
 /** Turns ADQL text into a distributed plan. Thread-safe. */
 public final class Planner {
     private final PlannerOptions options;
+    private final AdqlParser parser = new AdqlParser();
 
     public Planner() {
         this(PlannerOptions.DEFAULT);
@@ -40,9 +43,10 @@ public final class Planner {
 
     /** Plans one statement. Throws {@link SkyshardException} for invalid SQL. */
     public PlannedQuery plan(String sql, PlanningContext context) {
+        QueryText text = new QueryText(sql);
         try {
-            ParsedStatement statement = AdqlParser.parse(sql);
-            QueryBinder binder = new QueryBinder(statement, context);
+            ParsedStatement statement = parser.parse(text);
+            QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
             Estimator estimator = new Estimator();
             Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees())
@@ -50,9 +54,10 @@ public final class Planner {
             QueryPlan plan = new StagePlanner(estimator, options, context.getWorkerCount(), binder.getOverlapDegrees())
                     .createPlan(relation);
             return new PlannedQuery(plan, createResultColumns(query.fields()), statement.mode());
+        } catch (SqlErrors.TokenException e) {
+            throw text.locateError(e);
         } catch (StackOverflowError e) {
-            // Calcite's parser recurses on some constructs, such as chained LIKE conditions, that no other limit
-            // counts.
+            // The limits keep recursion within the default stack size, but a thread may have a smaller stack.
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "the query exceeds the limit on nesting: the planner's stack size", e);
         }

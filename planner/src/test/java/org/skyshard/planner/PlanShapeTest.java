@@ -1,6 +1,7 @@
 package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,21 @@ class PlanShapeTest implements PlanningContext {
                 .collect(Collectors.joining(" "));
         assertThat(stages).as(text).isEqualTo(expectedStages);
         assertThat(text).contains(expectedText);
+    }
+
+    @Test
+    void reusesNothingButTheSyntaxTreeOfAnEarlierQuery() {
+        Planner planner = new Planner();
+        String template =
+                "SELECT TOP %d CAST(a.flux AS DECIMAL(9, %d)), -%s FROM object a, object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < %s ORDER BY %d";
+        for (String sql : List.of(
+                template.formatted(5, 0, "0", "0.001", 1),
+                template.formatted(70, 2, "3000000000", "0.5", 2),
+                template.formatted(1, 1, "1.", "1", 1))) {
+            assertThat(planner.plan(sql, this)).isEqualTo(new Planner().plan(sql, this));
+        }
+        assertThatThrownBy(() -> planner.plan("\n" + template.formatted(5, 0, "0", "0.001", 3), this))
+                .hasMessageStartingWith("line 2, column 130: position 3");
     }
 
     @Test

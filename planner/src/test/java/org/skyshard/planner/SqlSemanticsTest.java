@@ -13,12 +13,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.skyshard.plan.QueryPlan;
 
 /**
  * Compares each query in the resource files with DuckDB, under centralized and distributed plans. A line holds one
@@ -70,8 +72,13 @@ class SqlSemanticsTest {
         for (var entry : REFERENCES.entrySet()) {
             List<List<Object>> expected = normalize(entry.getValue().execute(referenceSql), ordered);
             for (PlannerOptions options : OPTIONS) {
+                Supplier<QueryPlan> planning = () -> new Planner(options)
+                        .plan(sql, entry.getKey().createPlanningContext(2))
+                        .plan();
+                QueryPlan plan = planning.get();
+                assertThat(planning.get()).as("a repeated planning").isEqualTo(plan);
                 List<List<Object>> actual =
-                        normalize(PlanRunner.execute(entry.getKey(), options, sql, sql.hashCode()), ordered);
+                        normalize(PlanRunner.execute(entry.getKey(), plan, sql.hashCode(), 1L << 30), ordered);
                 assertThat(actual.size()).as("row count with %s", options).isEqualTo(expected.size());
                 for (int index = 0; index < actual.size(); index++) {
                     assertThat(actual.get(index))

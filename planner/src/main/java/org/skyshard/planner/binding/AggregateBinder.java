@@ -58,7 +58,19 @@ final class AggregateBinder {
         return owner.aggregates.computeIfAbsent(aggregation, _ -> new Column(aggregation.type()));
     }
 
+    /** An argument that can fail is evaluated only for the rows that pass the filter. */
     Aggregation bindAggregation(SqlCall call) {
+        Aggregation aggregation = bindCall(call);
+        Scalar filter = aggregation.filter();
+        List<Scalar> arguments = aggregation.arguments().stream()
+                .map(value -> filter.equals(Constant.TRUE) || !Scalars.canOverflow(value)
+                        ? value
+                        : Scalars.createCase(filter, value, Constant.createNull(value.type())))
+                .toList();
+        return aggregation.withFunction(aggregation.function(), aggregation.type(), arguments);
+    }
+
+    private Aggregation bindCall(SqlCall call) {
         SqlCall function = call;
         Scalar filter = Constant.TRUE;
         if (function.getKind() == SqlKind.FILTER) {

@@ -13,7 +13,6 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Column;
@@ -63,7 +62,7 @@ final class ExpressionBinder {
         QueryLimits.EXPRESSION_DEPTH.check(++depth);
         Scalar value = reportAt(node, () -> switch (node) {
             case SqlIdentifier identifier -> bindIdentifier(identifier);
-            case SqlLiteral literal -> Literals.bindLiteral(literal);
+            case SqlLiteral literal -> Literals.bindLiteral(queries.getText(), literal);
             case SqlCall call -> bindCall(call);
             default -> throw new InvalidCallException("a list or parameter is not valid here");
         });
@@ -174,12 +173,10 @@ final class ExpressionBinder {
             case "GROUPING", "GROUPING_ID" -> GroupingBinder.bindGroupingCall(this, call);
             case "RAND", "RANDOM" -> {
                 Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);
-                SqlParserPos position = call.getParserPosition();
+
                 long seed = call.operandCount() == 1
                         ? Literals.requireInteger("the seed of RAND", bind(call.operand(0)))
-                        : queries.getRandomSeed()
-                                + ((long) position.getLineNum() << Integer.SIZE)
-                                + position.getColumnNum();
+                        : queries.getRandomSeed() + call.getParserPosition().getColumnNum();
                 yield defer(call, ValueType.DOUBLE, new DeferredValue.RandomNumber(seed));
             }
             default ->

@@ -17,6 +17,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds literals, type names and the expressions that must be constant. */
@@ -25,9 +26,9 @@ final class Literals {
 
     private Literals() {}
 
-    static Scalar bindLiteral(SqlLiteral literal) {
+    static Scalar bindLiteral(QueryText text, SqlLiteral literal) {
         if (literal instanceof SqlNumericLiteral number) {
-            return bindNumber(number);
+            return bindNumber(text.getNumber(number), number.isExact());
         }
         if (literal instanceof SqlUnknownLiteral timestamp) {
             return Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);
@@ -41,14 +42,18 @@ final class Literals {
         };
     }
 
-    static Scalar bindCast(Scalar value, SqlNode typeNode) {
+    static Scalar bindCast(QueryText text, Scalar value, SqlNode typeNode) {
         String name =
                 typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
         if (typeNode instanceof SqlDataTypeSpec type
                 && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
-                && basic.getScale() > 0) {
+                && basic.getScale() > 0
+                && text.getNumber(basic.getScale()).signum() > 0) {
             Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
-            return Scalars.apply(Function.ROUND, number, Constant.of((long) basic.getScale()));
+            return Scalars.apply(
+                    Function.ROUND,
+                    number,
+                    Constant.of(text.getNumber(basic.getScale()).longValue()));
         }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
@@ -75,21 +80,18 @@ final class Literals {
     }
 
     /** Returns the value of TOP, LIMIT or OFFSET. */
-    static long bindRowCount(@Nullable SqlNode node, long defaultCount) {
+    static long bindRowCount(QueryText text, @Nullable SqlNode node, long defaultCount) {
         if (node == null) {
             return defaultCount;
         }
         if (!(node instanceof SqlNumericLiteral number && number.isExact())) {
             throw SqlErrors.create(node, "a row count must be a non-negative integer");
         }
-        return number.getValueAs(BigDecimal.class)
-                .min(BigDecimal.valueOf(Long.MAX_VALUE))
-                .longValue();
+        return text.getNumber(number).min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
     }
 
-    private static Constant bindNumber(SqlNumericLiteral literal) {
-        BigDecimal number = literal.getValueAs(BigDecimal.class);
-        if (!literal.isExact() || number.precision() > DECIMAL_PRECISION) {
+    private static Constant bindNumber(BigDecimal number, boolean isInteger) {
+        if (!isInteger || number.precision() > DECIMAL_PRECISION) {
             if (Double.isInfinite(number.doubleValue())) {
                 throw new InvalidCallException("the number " + number + " is outside the range of DOUBLE");
             }

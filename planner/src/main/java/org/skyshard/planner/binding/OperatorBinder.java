@@ -84,10 +84,13 @@ final class OperatorBinder {
             case CASE -> bindCase((SqlCase) call);
             case CAST -> {
                 Coercions.checkArgumentCount("CAST", call.operandCount() - 1, 1, 1);
-                yield Literals.bindCast(expressions.bind(call.operand(0)), call.operand(1));
+                yield Literals.bindCast(
+                        expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
             }
             case TRIM -> bindTrim(call);
-            case LITERAL_CHAIN -> Literals.bindLiteral(SqlLiteralChainOperator.concatenateOperands(call));
+            case LITERAL_CHAIN ->
+                Literals.bindLiteral(
+                        expressions.getQueries().getText(), SqlLiteralChainOperator.concatenateOperands(call));
             case ROW -> throw new InvalidCallException("a row of values is valid only in a comparison or IN");
             default -> bindByName(call);
         };

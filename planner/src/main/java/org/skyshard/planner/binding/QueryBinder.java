@@ -21,16 +21,19 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryLimits;
+import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
 public final class QueryBinder {
+    private final QueryText text;
     private final ParsedStatement statement;
     private final PlanningContext context;
     private final TableResolver tables;
     private int depth;
 
-    public QueryBinder(ParsedStatement statement, PlanningContext context) {
+    public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
+        this.text = text;
         this.statement = statement;
         this.context = context;
         this.tables = new TableResolver(context, statement.query());
@@ -50,6 +53,10 @@ public final class QueryBinder {
 
     BoundQuery bindQuery(SqlNode node, Scope scope) {
         return bindQuery(node, SelectBinder.Suffix.NONE, scope);
+    }
+
+    QueryText getText() {
+        return text;
     }
 
     TableResolver getTables() {
@@ -76,8 +83,8 @@ public final class QueryBinder {
         } else if (hasSuffix) {
             query = SelectBinder.bindSuffix(this, bindQuery(node, scope), suffix, scope);
         } else if (node instanceof SqlOrderBy ordered) {
-            long limit = Literals.bindRowCount(ordered.fetch, Relation.Sort.NO_LIMIT);
-            long offset = Literals.bindRowCount(ordered.offset, 0);
+            long limit = Literals.bindRowCount(text, ordered.fetch, Relation.Sort.NO_LIMIT);
+            long offset = Literals.bindRowCount(text, ordered.offset, 0);
             query = bindQuery(
                     ordered.query, new SelectBinder.Suffix(ordered.orderList, limit, offset, suffix.atRoot()), scope);
         } else if (node.getKind() == SqlKind.VALUES) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.RowHash;
@@ -127,7 +128,11 @@ final class RelationBuilder {
             case DeferredValue.ScalarSubquery(var subquery, var output) -> joins.computeScalar(subquery, output);
             case DeferredValue.Exists(var subquery) -> joins.computeExists(subquery);
             case DeferredValue.Any any -> joins.computeAny(resolveOperands(any));
-            case DeferredValue.RandomNumber(long seed) -> RowHash.create(relation, seed);
+            case DeferredValue.RandomNumber(long seed) -> {
+                Column hash = new Column(ValueType.DOUBLE);
+                relation = RowHash.appendColumn(relation, hash, seed);
+                yield hash;
+            }
         };
     }
 

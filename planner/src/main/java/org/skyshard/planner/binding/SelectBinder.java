@@ -48,8 +48,9 @@ final class SelectBinder {
         BoundQuery from = fromNode == null
                 ? new BoundQuery(Relations.SINGLE_ROW, List.of())
                 : new FromBinder(queries, parent).bindFrom(fromNode);
-        long limit =
-                Math.min(suffix.limit(), Literals.bindRowCount(ParsedStatement.getTop(select), Relation.Sort.NO_LIMIT));
+        long limit = Math.min(
+                suffix.limit(),
+                Literals.bindRowCount(queries.getText(), ParsedStatement.getTop(select), Relation.Sort.NO_LIMIT));
         return new SelectBinder(queries, from, parent)
                 .bindClauses(select, new Suffix(suffix.order(), limit, suffix.offset(), suffix.atRoot()));
     }

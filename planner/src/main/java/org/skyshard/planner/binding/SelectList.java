@@ -73,14 +73,13 @@ final class SelectList {
         if (!(node instanceof SqlNumericLiteral literal && literal.isExact())) {
             return null;
         }
-        double position = literal.getValueAs(BigDecimal.class).doubleValue();
-        if (position < 1 || position > items.size()) {
+        BigDecimal position = expressions.getQueries().getText().getNumber(literal);
+        if (position.signum() <= 0 || position.doubleValue() > items.size()) {
             throw SqlErrors.create(
                     node,
-                    "position " + literal.toValue() + " is not in the select list, which has " + items.size()
-                            + " item(s)");
+                    "position " + position + " is not in the select list, which has " + items.size() + " item(s)");
         }
-        return items.get((int) position - 1);
+        return items.get(position.intValue() - 1);
     }
 
     /** Returns the item that an unqualified identifier names; null if there is none, and for any other node. */

@@ -3,7 +3,9 @@ package org.skyshard.planner.logical;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
@@ -18,6 +20,21 @@ public final class RowHash {
     private static final int COLUMNS_PER_TABLE = 3;
 
     private RowHash() {}
+
+    /** Computes the hash below the relation's projections, which may drop the columns that distinguish its rows. */
+    public static Relation appendColumn(Relation relation, Column hash, long seed) {
+        return switch (relation) {
+            case Relation.Project(var input, var assignments) -> {
+                Map<Column, Scalar> extended = new LinkedHashMap<>(assignments);
+                Column inputHash = new Column(hash.type());
+                extended.put(hash, inputHash);
+                yield new Relation.Project(appendColumn(input, inputHash, seed), extended);
+            }
+            case Relation.Filter _, Relation.Sort _ ->
+                Relations.mapInputs(relation, input -> appendColumn(input, hash, seed));
+            default -> Relations.extend(relation, Map.of(hash, create(relation, seed)));
+        };
+    }
 
     /** Returns a DOUBLE in [0, 1) over the relation's columns. */
     public static Scalar create(Relation relation, long seed) {

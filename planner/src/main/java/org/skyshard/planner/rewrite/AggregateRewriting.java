@@ -14,6 +14,7 @@ import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -24,7 +25,9 @@ import org.skyshard.planner.scalar.Types;
 /** Rewrites the aggregates whose state would not fit one node, and answers plain counts from table statistics. */
 final class AggregateRewriting {
     /** The factor by which one histogram pass reduces the values that a percentile retains. */
-    static final double REFINEMENT_FACTOR = 5_000;
+    private static final double REFINEMENT_FACTOR = 2_000;
+    /** The assumed size of the largest group relative to the mean. */
+    private static final double GROUP_SKEW = 10;
 
     private final Estimator estimator;
     private final PlannerOptions options;
@@ -34,7 +37,8 @@ final class AggregateRewriting {
         this.options = options;
     }
 
-    Relation rewrite(Relation.Aggregate aggregate) {
+    Relation rewrite(Relation.Aggregate original) {
+        Relation.Aggregate aggregate = removeCountArguments(original);
         Relation counts = countFromStatistics(aggregate);
         if (counts != null) {
             return counts;
@@ -65,6 +69,21 @@ final class AggregateRewriting {
             result = joinOnKeys(result, part, aggregate.keys());
         }
         return result;
+    }
+
+    /** Counting a column without NULLs does not need to read it. */
+    private static Relation.Aggregate removeCountArguments(Relation.Aggregate aggregate) {
+        Map<Column, Aggregation> calls = Relations.mapValues(
+                aggregate.calls(),
+                call -> call.function() == AggregateFunction.COUNT
+                                && !call.distinct()
+                                && call.arguments().stream()
+                                        .allMatch(value -> Nullability.isNeverNull(aggregate.input(), value))
+                        ? Aggregation.COUNT_ROWS.withFilter(call.filter())
+                        : call);
+        return calls.equals(aggregate.calls())
+                ? aggregate
+                : new Relation.Aggregate(aggregate.input(), aggregate.keys(), calls);
     }
 
     private boolean hasLargeDistinctState(Relation.Aggregate aggregate, Aggregation call) {
@@ -107,7 +126,8 @@ final class AggregateRewriting {
                 .removeIf(call -> !call.isPercentile()
                         || call.distinct()
                         || !Types.isNumeric(call.arguments().getFirst().type()));
-        double retainedRows = estimator.estimateRows(aggregate.input()) / estimator.estimateRows(aggregate);
+        double retainedRows =
+                estimator.estimateRows(aggregate.input()) * Math.min(1, GROUP_SKEW / estimator.estimateRows(aggregate));
         if (percentiles.isEmpty() || retainedRows <= options.percentileRows()) {
             return aggregate;
         }

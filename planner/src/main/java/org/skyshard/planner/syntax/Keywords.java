@@ -16,7 +16,6 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CROSS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CUBE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CURRENT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DATE;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DESC;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DISTINCT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DOT;
@@ -231,7 +230,6 @@ final class Keywords {
                 || next == UNBOUNDED
                 || next == CURRENT
                 || next == UNSIGNED_INTEGER_LITERAL
-                || next == DECIMAL_NUMERIC_LITERAL
                 || next == APPROX_NUMERIC_LITERAL;
         boolean followsSpecification = switch (previous) {
             case LPAREN,

@@ -2,7 +2,6 @@ package org.skyshard.planner.syntax;
 
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ALL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AND;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.BETWEEN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CARET;
@@ -10,7 +9,6 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_END;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CONCAT;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DISTINCT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.END;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
@@ -41,7 +39,6 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VERTICAL_BAR;
 
-import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -104,11 +101,7 @@ final class TokenAdapter {
             // The grammar has no bitwise OR, so it borrows the token of XOR, which other systems read as a power.
             case VERTICAL_BAR -> token.kind = CARET;
             case CARET ->
-                throw SqlErrors.create(
-                        token.beginLine, token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
-            case UNSIGNED_INTEGER_LITERAL -> {
-                return 1 + adaptNumberSuffix(token, input.get(index + 1));
-            }
+                throw SqlErrors.create(token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
             case RPAREN -> owners.poll();
             case CASE -> caseDepth++;
             case END -> caseDepth--;
@@ -116,11 +109,6 @@ final class TokenAdapter {
                 int previous = Keywords.getKind(input, index - 1);
                 boolean isSignInList = previous == COMMA || previous == LPAREN;
                 QueryLimits.OPERATORS.check(isSignInList ? operatorCount : ++operatorCount);
-            }
-            case DECIMAL_NUMERIC_LITERAL -> {
-                // Calcite does not distinguish "1." from "1".
-                token.kind = APPROX_NUMERIC_LITERAL;
-                token.image += "E0";
             }
             case GROUPS -> {
                 token.kind = ROWS;
@@ -144,18 +132,6 @@ final class TokenAdapter {
                         && input.get(index + count - 1).image.equalsIgnoreCase("MATERIALIZED")
                 ? count
                 : 0;
-    }
-
-    /** Reads {@code 0x1F} as a number instead of as 0 with an alias; returns the number of further tokens consumed. */
-    private static int adaptNumberSuffix(Token number, Token next) {
-        if (next.kind != IDENTIFIER || next.beginLine != number.endLine || next.beginColumn != number.endColumn + 1) {
-            return 0;
-        }
-        if (!number.image.equals("0") || !next.image.matches("[xX]\\p{XDigit}{1,31}")) {
-            throw SqlErrors.createSyntaxError(next);
-        }
-        number.image = new BigInteger(next.image.substring(1), 16).toString();
-        return 1;
     }
 
     /** Turns {@code [DISTINCT] TOP n} into a hint followed by the quantifier; returns the number of tokens consumed. */

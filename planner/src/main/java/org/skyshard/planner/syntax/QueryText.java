@@ -1,0 +1,144 @@
+package org.skyshard.planner.syntax;
+
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_END;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DQID;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SEMICOLON;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
+
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.parser.impl.SimpleCharStream;
+import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
+import org.apache.calcite.sql.parser.impl.Token;
+import org.apache.calcite.sql.parser.impl.TokenMgrError;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * The tokens of one statement. Its syntax tree is built from a template in which each number is replaced by its token
+ * number (from 1), as is each position, so that statements that differ only in numbers and spacing share one tree.
+ */
+public final class QueryText {
+    private static final int MAXIMUM_NUMBER_LENGTH = 1_000;
+
+    /** Ends with EOF; has no comments or trailing semicolons. */
+    private final List<Token> tokens = new ArrayList<>();
+
+    public QueryText(String sql) {
+        QueryLimits.LENGTH.check(sql.length());
+        // The lexer needs a line end after "--".
+        SimpleCharStream characters = new SimpleCharStream(new StringReader(sql + "\n"), 1, 1, sql.length() + 2);
+        try {
+            readTokens(new SqlParserImplTokenManager(characters, DQID));
+        } catch (TokenMgrError _) {
+            throw SqlErrors.createAt(
+                    characters.getBeginLine(),
+                    characters.getBeginColumn(),
+                    "syntax error: invalid character or unterminated comment");
+        }
+    }
+
+    /** Returns the value of a numeric literal of the syntax tree. */
+    public BigDecimal getNumber(SqlNumericLiteral literal) {
+        return getNumber(literal.getValueAs(BigDecimal.class).intValue());
+    }
+
+    /** Returns the number that a token number stands for, negated if that is negative. */
+    public BigDecimal getNumber(int tokenNumber) {
+        String image = tokens.get(Math.abs(tokenNumber) - 1).image;
+        try {
+            return tokenNumber < 0 ? new BigDecimal(image).negate() : new BigDecimal(image);
+        } catch (NumberFormatException _) {
+            throw SqlErrors.create(Math.abs(tokenNumber), "the exponent of " + image + " is out of range");
+        }
+    }
+
+    public SkyshardException locateError(SqlErrors.TokenException error) {
+        Token token = getToken(error.getTokenNumber());
+        return SqlErrors.createAt(
+                Math.max(1, token.beginLine), Math.max(1, token.beginColumn), String.valueOf(error.getMessage()));
+    }
+
+    Token getToken(int tokenNumber) {
+        return tokens.get(Math.clamp(tokenNumber, 1, tokens.size()) - 1);
+    }
+
+    /** Returns a string that is equal for two texts only if their templates are. */
+    String createTemplateKey() {
+        StringBuilder key = new StringBuilder(tokens.size() * 8);
+        for (Token token : tokens) {
+            key.append((char) token.kind);
+            if (!isNumber(token)) {
+                key.append(token.image.length()).append(':').append(token.image);
+            }
+        }
+        return key.toString();
+    }
+
+    List<Token> createTemplate() {
+        List<Token> template = new ArrayList<>(tokens.size());
+        for (Token source : tokens) {
+            Token token = TokenAdapter.copyToken(source, source.kind);
+            token.beginLine = 1;
+            token.endLine = 1;
+            token.beginColumn = template.size() + 1;
+            token.endColumn = token.beginColumn;
+            if (isNumber(token)) {
+                token.image = token.beginColumn + (token.kind == APPROX_NUMERIC_LITERAL ? "E0" : "");
+            }
+            template.add(token);
+        }
+        return template;
+    }
+
+    private void readTokens(SqlParserImplTokenManager lexer) {
+        Token token = lexer.getNextToken();
+        // The lexer reads a comment that starts with a plus sign as a hint.
+        for (boolean inHint = false; token.kind != EOF; token = lexer.getNextToken()) {
+            inHint |= token.kind == HINT_BEG;
+            if (!inHint) {
+                addToken(token);
+            }
+            inHint &= token.kind != COMMENT_END;
+        }
+        while (!tokens.isEmpty() && tokens.getLast().kind == SEMICOLON) {
+            tokens.removeLast();
+        }
+        token.image = "";
+        tokens.add(token);
+    }
+
+    private void addToken(Token token) {
+        if (token.kind == DECIMAL_NUMERIC_LITERAL) {
+            token.kind = APPROX_NUMERIC_LITERAL;
+        }
+        if (isNumber(token) && token.image.length() > MAXIMUM_NUMBER_LENGTH) {
+            throw SqlErrors.createAt(
+                    token.beginLine, token.beginColumn, "a number has more than " + MAXIMUM_NUMBER_LENGTH + " digits");
+        }
+        Token previous = tokens.isEmpty() ? token : tokens.getLast();
+        boolean followsNumber = isNumber(previous)
+                && token.beginLine == previous.endLine
+                && token.beginColumn == previous.endColumn + 1;
+        if (token.kind != IDENTIFIER || !followsNumber) {
+            tokens.add(token);
+        } else if (previous.image.equals("0") && token.image.matches("[xX]\\p{XDigit}{1,31}")) {
+            previous.image = new BigInteger(token.image.substring(1), 16).toString();
+        } else {
+            // The grammar would read the rest of a malformed number as an alias.
+            throw SqlErrors.createAt(token.beginLine, token.beginColumn, SqlErrors.describeUnexpected(token));
+        }
+    }
+
+    private static boolean isNumber(Token token) {
+        return token.kind == UNSIGNED_INTEGER_LITERAL || token.kind == APPROX_NUMERIC_LITERAL;
+    }
+}
