@@ -19,8 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
 final class Fuzzer {
@@ -38,8 +36,7 @@ final class Fuzzer {
         PASSED_WITHOUT_REFERENCE_OPTIMIZER,
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
         SKIPPED,
-        /** The engine named its memory limit, which some rounds set to about 100 kB. */
-        MEMORY_LIMIT_EXCEEDED,
+
         WRONG_ANSWER,
         ENGINE_FAILED
     }
@@ -197,16 +194,12 @@ final class Fuzzer {
             try {
                 actual = engine.executeQuery(query.sql());
             } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-                boolean namesLimit = failure instanceof SkyshardException refusal
-                        && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED
-                        && refusal.getMessage().contains("memory limit");
+
                 List<StackTraceElement> frames = Arrays.stream(
                                 Throwables.getRootCause(failure).getStackTrace())
                         .limit(3)
                         .toList();
-                return new Verdict(
-                        namesLimit ? Outcome.MEMORY_LIMIT_EXCEEDED : Outcome.ENGINE_FAILED,
-                        failure + "\n  at " + frames);
+                return new Verdict(Outcome.ENGINE_FAILED, failure + "\n  at " + frames);
             }
             ResultComparator comparator = new ResultComparator(query);
             Optional<String> difference = comparator.findDifference(actual, expected);

@@ -143,17 +143,33 @@ final class ResultComparator {
         keys.sort(Comparator.comparingDouble(key -> Math.abs(key - sum)));
         for (double key : keys) {
             List<List<Object>> rows = candidates.get(key);
-            for (int index = rows.size() - 1; index >= 0; index--) {
-                if (countMatches(row, rows.get(index)) == outputs.size()) {
-                    rows.remove(index);
-                    if (rows.isEmpty()) {
-                        candidates.remove(key);
-                    }
-                    return true;
+            int index = findMatch(rows, row);
+            if (index >= 0) {
+                rows.remove(index);
+                if (rows.isEmpty()) {
+                    candidates.remove(key);
                 }
+                return true;
             }
         }
         return false;
+    }
+
+    /** Prefers a row with equal exact values: the text of the double 95070890 is also that of the REAL 95070888. */
+    private int findMatch(List<List<Object>> rows, List<Object> row) {
+        int match = -1;
+        for (int index = rows.size() - 1; index >= 0; index--) {
+            List<Object> other = rows.get(index);
+            if (countMatches(row, other) == outputs.size()) {
+                if (IntStream.range(0, outputs.size())
+                        .allMatch(column ->
+                                !outputs.get(column).exact() || Objects.equals(row.get(column), other.get(column)))) {
+                    return index;
+                }
+                match = Math.max(match, index);
+            }
+        }
+        return match;
     }
 
     private List<Object> findNearest(

@@ -29,6 +29,16 @@ class ResultComparatorTest {
     }
 
     @Test
+    void pairsDoublesThatAreEqualAsReals() {
+        GeneratedQuery query = new GeneratedQuery("", "", List.of(new Term(Term.Kind.DOUBLE, "")), List.of(), 0, 2);
+        assertThat(new ResultComparator(query)
+                        .findDifference(
+                                List.of(List.of("9.507089E7"), List.of("9.5070888E7")),
+                                List.of(List.of(95070890.0), List.of(95070888.0))))
+                .isEmpty();
+    }
+
+    @Test
     void rejectsRepeatedRow() {
         GeneratedQuery query = new GeneratedQuery("", "", OUTPUTS, List.of(), 0, 2);
         assertThat(new ResultComparator(query).findDifference(List.of(List.of(1, 0.1), List.of(1, 0.1)), REFERENCE))
