@@ -1,5 +1,7 @@
 package org.skyshard.cli.query;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +32,8 @@ public final class OutputOptions {
     @Option(
             names = {"-o", "--output"},
             paramLabel = "FILE",
-            description = "Write to this file, which appears only once it is complete.")
+            description =
+                    "Write to this file, which appears only once it is complete (a link or pipe is written directly).")
     private @Nullable Path outputFile;
 
     /** Returns the value of RESPONSEFORMAT, after checking that the output can be written. */
@@ -49,7 +52,8 @@ public final class OutputOptions {
         try (result) {
             if (outputFile == null) {
                 writeBody(result, System.out);
-            } else if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
+            } else if (Files.exists(outputFile, NOFOLLOW_LINKS) && !Files.isRegularFile(outputFile, NOFOLLOW_LINKS)) {
+                // Renaming would replace a symbolic link, pipe or device instead of writing to it.
                 writeFile(result, outputFile);
             } else {
                 Path partialFile =

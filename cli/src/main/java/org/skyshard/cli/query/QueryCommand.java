@@ -6,18 +6,37 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Stack;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code skyshard query}. */
-@Command(name = "query", mixinStandardHelpOptions = true, description = "Run an ADQL query and write its result.")
+@Command(
+        name = "query",
+        preprocessor = QueryCommand.CommentAcceptor.class,
+        mixinStandardHelpOptions = true,
+        description = "Run an ADQL query and write its result.")
 public final class QueryCommand implements Callable<Integer> {
+    /** SQL can start with a comment, which looks like an option. */
+    static final class CommentAcceptor implements IParameterPreprocessor {
+        @Override
+        @SuppressWarnings("JdkObsolete")
+        public boolean preprocess(
+                Stack<String> arguments, CommandSpec command, ArgSpec argument, Map<String, Object> info) {
+            command.parser().unmatchedOptionsArePositionalParams(true);
+            return false;
+        }
+    }
+
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 

@@ -18,7 +18,17 @@ final class ParquetEncoder implements ResultEncoder {
                         "skyshard.release",
                         result.getRelease(),
                         "skyshard.query_status",
-                        result.isOverflow() ? "OVERFLOW" : "OK"));
+                        result.isOverflow() ? "OVERFLOW" : "OK"),
+                chooseLayout(result));
+    }
+
+    /** A download holds about five row groups in memory, and its footer grows with their number: this balances both. */
+    private static ParquetWriter.Layout chooseLayout(QueryResult result) {
+        long estimatedBytes = result.getRowCount() * result.getColumns().size() * Float.BYTES;
+        return new ParquetWriter.Layout(
+                ParquetWriter.Layout.RESULT.pageRowCount(),
+                Math.clamp(estimatedBytes / 2000, 4 << 20, 32 << 20),
+                false);
     }
 
     @Override

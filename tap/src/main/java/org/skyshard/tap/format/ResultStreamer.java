@@ -27,6 +27,10 @@ public final class ResultStreamer implements AutoCloseable {
     private static final long MAX_INLINE_VALUE_COUNT = 16 << 10;
 
     private static final long STEP_VALUE_COUNT = 128 << 10;
+
+    /** About one row group, so that reading the next one overlaps its encoding. */
+    private static final long PARQUET_STEP_VALUE_COUNT = 1 << 20;
+
     private static final int MIN_WRITE_BYTES = 64 << 10;
 
     /** Receives the bytes, one call at a time but on any thread, and must be done with each buffer when it returns. */
@@ -47,7 +51,8 @@ public final class ResultStreamer implements AutoCloseable {
         OutputBuffer buffer = new OutputBuffer();
         ResultEncoder encoder = format.createEncoder(result, buffer);
         try (BatchSource source = result.openRows()) {
-            StepReader reader = new StepReader(source, result);
+            StepReader reader = new StepReader(
+                    source, result, format == ResultFormat.PARQUET ? PARQUET_STEP_VALUE_COUNT : STEP_VALUE_COUNT);
             if (result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT) {
                 encodeStep(encoder, reader.readStep());
             } else {
@@ -115,7 +120,7 @@ public final class ResultStreamer implements AutoCloseable {
 
     private record Step(List<Batch> batches, boolean last) {}
 
-    /** Writes one buffer at a time on a virtual thread. A Parquet row group's write thus overlaps many steps. */
+    /** Writes one buffer at a time on a virtual thread. */
     private static final class BackgroundWriter {
         private final Output output;
         private final OutputBuffer pending = new OutputBuffer();
@@ -150,16 +155,18 @@ public final class ResultStreamer implements AutoCloseable {
     private static final class StepReader {
         private final BatchSource source;
         private final QueryResult result;
+        private final long stepValueCount;
         private long rowCount;
 
-        StepReader(BatchSource source, QueryResult result) {
+        StepReader(BatchSource source, QueryResult result, long stepValueCount) {
+            this.stepValueCount = stepValueCount;
             this.source = source;
             this.result = result;
         }
 
         Step readStep() {
             List<Batch> batches = new ArrayList<>();
-            for (long valueCount = 0; valueCount < STEP_VALUE_COUNT; ) {
+            for (long valueCount = 0; valueCount < stepValueCount; ) {
                 Batch batch = source.readBatch();
                 rowCount += batch == null ? 0 : batch.rowCount();
                 if (batch == null ? rowCount != result.getRowCount() : rowCount > result.getRowCount()) {

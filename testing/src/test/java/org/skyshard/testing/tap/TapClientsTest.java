@@ -37,7 +37,8 @@ class TapClientsTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
+        cluster = ProcessCluster.startCluster(
+                directory.resolve("cluster"), 1, 1, 2, Map.of("query.unavailable_grace", "3s"));
         url = cluster.getUrl(0);
         client = new TapClient(url, Credentials.NONE);
         SampleReleases.publishLabels(client, directory);
@@ -131,6 +132,16 @@ class TapClientsTest {
         ProcessCluster.CommandResult failure = runCommand("query", "--url", url, "SELECT absent FROM object");
         assertThat(failure.exitStatus()).isNotZero();
         assertThat(failure.errorOutput()).containsIgnoringCase("absent").hasLineCount(1);
+    }
+
+    @Test
+    void writesACommentedQueryThroughASymbolicLink() throws Exception {
+        Path target = Files.writeString(directory.resolve("target.csv"), "old");
+        Path link = Files.createSymbolicLink(directory.resolve("link.csv"), target);
+        runCommand("query", "--url", url, "--output", link.toString(), "-- comment\n" + COUNT_QUERY)
+                .getSuccessfulOutput();
+        assertThat(link).isSymbolicLink();
+        assertThat(target).hasContent("n\n20000\n");
     }
 
     @Test

@@ -1,0 +1,73 @@
+# Serving results over HTTP
+
+One coordinator must answer thousands of one-row lookups a second while it streams extractions of gigabytes, and no client
+may mistake a broken transfer for a whole result.
+
+All figures are from a shared 32-core machine, with the load average given. "Fake backend" means the real HTTP server over
+a result in memory: 45 columns, 10% random NULLs, one row or 2 million rows.
+
+## Server
+
+Jetty's core API, with a virtual thread for each request and a router of our own. Javalin ends a failed stream as a clean
+200. Helidon would have worked and was not measured; Jetty had multipart parsing, byte ranges and access to the socket,
+which detecting a disconnected client needs.
+
+A one-row result costs 69-74 us of server CPU in CSV and 79-83 us in VOTable, query log and metrics included (fake backend,
+wrk with 32 connections, load 12, 115,000 to 146,000 requests a second). That is below the cost of planning the query, so it
+was not tuned further.
+
+HTTP/1.1 gives no notice of a closed connection while a handler runs. One thread polls the sockets of waiting queries every
+250 ms, so a lookup pays for two hash set operations and no system call.
+
+## Where large results are encoded
+
+Virtual threads are not time-sliced. With two carrier threads, four CSV downloads and two lookup connections (fake backend,
+load 50-60, three alternating runs of 4 s):
+
+| encoding runs on | lookups a second | p99 |
+| --- | --- | --- |
+| virtual threads | 0, 0, 0 | none completed |
+| a bounded pool of platform threads | 7,283, 10,213, 11,369 | 5.0, 11.9, 2.7 ms |
+
+The fake source never blocks, so this is the worst case for virtual threads. Results of up to 16,384 values stay on the
+request's thread and leave in one write. A pool thread never waits for the client, so a stalled download holds only memory.
+
+## Encoders
+
+STIL writes through a boxed row at a time; its known speed, a million rows of four columns in 0.5 s, is below the goal of
+150 MB/s. The encoders here transpose 256 rows at a time, column by column, and STIL reads their output in the tests.
+
+| format | MB/s to one curl (fake backend, load 12) |
+| --- | --- |
+| FITS | 1,017-1,066 |
+| VOTable BINARY2 | 654-704 |
+| Parquet | 452-484, then 504-607 (below) |
+| VOTable TABLEDATA | 230-257 |
+| CSV | 126-134 |
+
+The last two are bound by formatting shortest decimals on one thread.
+
+Parquet, one change at a time:
+
+| change | result |
+| --- | --- |
+| Write on a separate thread, so that a row group's write overlaps the next one's encoding | 452-484 to 504-607 MB/s (fake backend, load 12). Kept. |
+| Encode a row group's columns as four fork-join tasks | On a cluster (636 MB, load 34), 227-286 to 251-379 MB/s. |
+| Read a whole row group ahead | 231-375 MB/s serial and 280-367 with the four tasks. The gain of the tasks vanished, so they were removed: the guess that the encoder alone was the limit was wrong. |
+| Row groups of 4 MiB instead of 16 MiB, growing with the result to 32 MiB | 379-422 MB/s once warm (load 52), not measured alternately. Kept for its memory: a download holds about five row groups. |
+
+On that cluster VOTable ran at 440-620 MB/s (load 46). Parquet did not reach 500 MB/s there. The likely limit is the single
+stream from the worker, whose 256 KiB blocks each cross several threads; it has not been measured on an idle machine.
+
+## Truncation
+
+A failure after the first byte writes the VOTable error marker and aborts the connection. That is detectable only with
+chunked framing or a length. Jetty frames the response to `Connection: close`, which Python's urllib sends, by closing the
+socket, so chunking is requested explicitly (the test fails without that line). HTTP/1.0, which some proxies use, has no chunks: those
+clients get a counting pass first and then a Content-Length.
+
+## Resuming
+
+Storing each result in its requested format would double the disk use and fix the format at submission. Encoders are
+deterministic instead, so a range is served by encoding again and skipping: resuming a 636 MB Parquet file from its middle
+took 2.3 s and gave the same checksum. The cost is that random access is slow.
