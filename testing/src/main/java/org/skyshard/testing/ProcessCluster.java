@@ -129,6 +129,11 @@ public final class ProcessCluster implements AutoCloseable {
         cluster.startNodes(nodeIds.length == 0 ? cluster.listNodes() : findNodes(nodeIds), _ -> {});
     }
 
+    /** Like {@link #restartNodes}, but returns at once: a metadata member may wait for another before it serves. */
+    public synchronized void launchNodes(String... nodeIds) throws IOException {
+        cluster.launchNodes(nodeIds.length == 0 ? cluster.listNodes() : findNodes(nodeIds));
+    }
+
     public void pauseNode(String nodeId) throws IOException {
         sendSignal(nodeId, "STOP");
     }

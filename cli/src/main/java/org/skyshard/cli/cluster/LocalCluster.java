@@ -77,12 +77,24 @@ public final class LocalCluster {
                 for (LocalNode node : downNodes) {
                     processes.put(node, node.startProcess(classPath));
                 }
-                awaitReadiness(processes, progress);
+                awaitReadiness(nodes, processes, progress);
             } catch (IOException | RuntimeException failure) {
                 if (wasDown) {
                     processes.values().forEach(Process::destroyForcibly);
                 }
                 throw failure;
+            }
+        }
+    }
+
+    /** Starts those of {@code nodes} that are down, without waiting until they serve. */
+    public void launchNodes(List<LocalNode> nodes) throws IOException {
+        try (Subscription _ = DirectoryLock.lockDirectory(directory)) {
+            String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
+            for (LocalNode node : nodes) {
+                if (node.findProcess().isEmpty()) {
+                    node.startProcess(classPath);
+                }
             }
         }
     }
@@ -128,26 +140,29 @@ public final class LocalCluster {
         }
     }
 
-    private void awaitReadiness(Map<LocalNode, Process> processes, Consumer<String> progress) throws IOException {
+    /** Also waits for nodes that an earlier, interrupted command started. */
+    private void awaitReadiness(List<LocalNode> nodes, Map<LocalNode, Process> processes, Consumer<String> progress)
+            throws IOException {
         Duration timeout = Duration.ofSeconds(
-                120 + 10L * processes.size() / Runtime.getRuntime().availableProcessors());
+                120 + 10L * nodes.size() / Runtime.getRuntime().availableProcessors());
         long startNanos = System.nanoTime();
         int lastPendingCount = -1;
         while (true) {
-            for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
-                LocalNode node = entry.getKey();
-                if (!entry.getValue().isAlive() && !node.isReady()) {
+            List<LocalNode> pending =
+                    nodes.stream().filter(node -> !node.isReady()).toList();
+            for (LocalNode node : pending) {
+                Process started = processes.get(node);
+                if (started != null ? !started.isAlive() : node.findProcess().isEmpty()) {
                     throw new SkyshardException(
                             ErrorCode.UNAVAILABLE,
                             node.getId() + " failed to start: " + node.readFailure() + " (log: " + node.getLogFile()
                                     + ")");
                 }
             }
-            List<LocalNode> pending =
-                    processes.keySet().stream().filter(node -> !node.isReady()).toList();
+
             if (pending.size() != lastPendingCount) {
                 lastPendingCount = pending.size();
-                progress.accept((processes.size() - pending.size()) + " of " + processes.size() + " nodes are ready");
+                progress.accept((nodes.size() - pending.size()) + " of " + nodes.size() + " nodes are ready");
             }
             if (pending.isEmpty()) {
                 return;

@@ -1,5 +1,7 @@
 package org.skyshard.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -84,7 +86,7 @@ final class ZooKeeperSession implements AutoCloseable {
         requestThreads.execute(task);
         try {
             // After an interruption the request could otherwise be sent later than the caller's next one.
-            return Uninterruptibles.getUninterruptibly(task);
+            return requireNonNull(Uninterruptibles.getUninterruptibly(task));
         } catch (ExecutionException failure) {
             if (failure.getCause() instanceof KeeperException keeperException) {
                 throw keeperException;

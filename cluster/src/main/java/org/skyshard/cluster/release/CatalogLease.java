@@ -93,7 +93,7 @@ final class CatalogLease implements AutoCloseable {
      * callers share one renewal. Returns false after a timeout.
      */
     boolean awaitRenewal() {
-        CompletableFuture<Boolean> renewed = nextRenewal.get();
+        CompletableFuture<Boolean> renewed = requireNonNull(nextRenewal.get());
         renewal.requestRun();
         try {
             return renewed.get(RENEWAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

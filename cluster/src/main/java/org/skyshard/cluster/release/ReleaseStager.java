@@ -3,6 +3,7 @@ package org.skyshard.cluster.release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -93,14 +94,16 @@ final class ReleaseStager {
                                         .sum())
                 .setStagedAtMillis(Instant.now().toEpochMilli())
                 .build();
-        // The other workers look for replicated tables on the manifest's holders.
+        // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's
+        // holders.
+        List<String> likelyHolderIds = placement.getUnitCount() == 0 ? List.of() : placement.getReplicas(0);
+        List<NodeInfo> sources = services.membership().getWorkers().stream()
+                .sorted(Comparator.comparing(worker -> !likelyHolderIds.contains(worker.id())))
+                .toList();
         services.iteratePeers(manifestReference.getHolderIdsList().stream())
                 .forEachRemaining(holder -> manifest.getReplicatedFiles()
-                        .forEach(file -> services.remoteFiles()
-                                .copyFile(
-                                        holder,
-                                        CatalogFiles.describeFile(file),
-                                        services.membership().getWorkers())));
+                        .forEach(file ->
+                                services.remoteFiles().copyFile(holder, CatalogFiles.describeFile(file), sources)));
         List<String> problems = List.of();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
             problems = verifyOnWorkers(release, placement).stream()
