@@ -19,6 +19,7 @@ final class ClusteredAggregateOperator implements Operator {
     private final int clusteredColumn;
     private final ClusterAligner aligner;
     private final ClusterDivider divider;
+    private final RunDeduplicator[] deduplicators;
 
     ClusteredAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
         this.layout = new AggregateLayout(node);
@@ -26,6 +27,13 @@ final class ClusteredAggregateOperator implements Operator {
         clusteredColumn = node.getAggregate().getClusteredColumn();
         List<DataType> inputTypes = PlanTypes.getOutputTypes(node.getInputs(0));
         divider = new ClusterDivider(inputTypes, layout.getKeyColumns(), clusteredColumn);
+        deduplicators = new RunDeduplicator[layout.getStates().size()];
+        for (int state = 0; state < deduplicators.length; state++) {
+            if (layout.getStates().get(state).isDistinct()) {
+                deduplicators[state] =
+                        new RunDeduplicator(layout.getStates().get(state).getArgumentTypes());
+            }
+        }
         aligner = new ClusterAligner(inputTypes, List.of(clusteredColumn), context.getMemory(), this::emitGroups);
     }
 
@@ -59,6 +67,6 @@ final class ClusteredAggregateOperator implements Operator {
         ClusterGroups groups = divider.hasSubkey()
                 ? ClusterGroups.createFromDivision(divider.divideClusters(batch, clusters))
                 : ClusterGroups.createFromClusters(batch, clusters);
-        downstream.consume(new ClusteredResultBatch(layout, clusteredColumn, batch, groups));
+        downstream.consume(new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups));
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
@@ -19,14 +20,22 @@ final class ClusteredResultBatch extends ResultBatch {
 
     private final AggregateLayout layout;
     private final int clusteredColumn;
+    private final RunDeduplicator[] deduplicators;
     private final RowBatch input;
     private final ClusterGroups groups;
     private final Accumulator[] accumulators;
 
-    ClusteredResultBatch(AggregateLayout layout, int clusteredColumn, RowBatch input, ClusterGroups groups) {
+    /** {@code deduplicators} has an element for each DISTINCT state. */
+    ClusteredResultBatch(
+            AggregateLayout layout,
+            int clusteredColumn,
+            RunDeduplicator[] deduplicators,
+            RowBatch input,
+            ClusterGroups groups) {
         super(groups.count(), layout.getOutputColumnCount());
         this.layout = layout;
         this.clusteredColumn = clusteredColumn;
+        this.deduplicators = deduplicators;
         this.input = input;
         this.groups = groups;
         accumulators = new Accumulator[layout.getStates().size()];
@@ -51,8 +60,13 @@ final class ClusteredResultBatch extends ResultBatch {
             if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }
-            accumulators[state] = definition.createAccumulator(groups.count());
-            definition.addRows(accumulators[state], input, groups.rows(), groups.grouping());
+            List<ColumnVector> arguments = definition.getArguments(input);
+            long[] valid = definition.applyFilter(input, groups.rows());
+            if (definition.isDistinct()) {
+                deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid);
+            }
+            accumulators[state] = definition.createAccumulatorIgnoringDistinct(groups.count());
+            accumulators[state].addRows(arguments, groups.rows(), groups.grouping(), valid);
         }
         return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
     }

@@ -59,6 +59,11 @@ final class InputRows {
         return dense;
     }
 
+    /** Returns true if the rows are known to be in ascending order. */
+    boolean isAscending() {
+        return selection != null;
+    }
+
     int getRow(int position) {
         return dense ? position : getRows()[position];
     }

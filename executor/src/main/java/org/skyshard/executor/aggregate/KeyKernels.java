@@ -5,12 +5,17 @@ import static org.skyshard.executor.aggregate.ValueKernels.LANES;
 import static org.skyshard.executor.aggregate.ValueKernels.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Vector loops over {@link OrderedKeys}. They read and write whole vectors, so arrays need {@link Workspace#PADDING}. */
 final class KeyKernels {
+    private static final VectorSpecies<Integer> NARROW_INTS =
+            VectorSpecies.of(int.class, VectorShape.forBitSize(LANES * Integer.SIZE));
     private static final long[] LANE_INDEXES =
             LongVector.zero(LONGS).addIndex(1).toArray();
 
@@ -156,5 +161,38 @@ final class KeyKernels {
             }
         }
         return true;
+    }
+
+    /**
+     * Writes 31-bit prefixes in the order of the keys: their leading bits within the range that they span. Long.MIN_VALUE
+     * and Long.MAX_VALUE, which stand for NULL, do not widen the range, and take the extreme prefixes.
+     *
+     * @return true if only equal keys have equal prefixes
+     */
+    static boolean computePrefixes(long[] keys, int count, int[] prefixes) {
+        LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
+        LongVector minima = LongVector.broadcast(LONGS, Long.MAX_VALUE - 1);
+        LongVector maxima = LongVector.broadcast(LONGS, Long.MIN_VALUE + 1);
+        for (int i = 0; i < count; i += LANES) {
+            LongVector key = LongVector.fromArray(LONGS, keys, i);
+            VectorMask<Long> ordinary = key.lt(Long.MAX_VALUE)
+                    .and(key.compare(VectorOperators.GT, Long.MIN_VALUE))
+                    .and(laneIndexes.lt(count - i));
+            minima = minima.min(minima.blend(key, ordinary));
+            maxima = maxima.max(maxima.blend(key, ordinary));
+        }
+        long minimum = minima.reduceLanes(VectorOperators.MIN);
+        long maximum = Math.max(minimum, maxima.reduceLanes(VectorOperators.MAX));
+        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - (Integer.SIZE - 2));
+        for (int i = 0; i < count; i += LANES) {
+            LongVector key = LongVector.fromArray(LONGS, keys, i);
+            LongVector prefix = key.sub(minimum)
+                    .lanewise(VectorOperators.LSHR, shift)
+                    .add(1)
+                    .blend(0, key.eq(Long.MIN_VALUE))
+                    .blend(Integer.MAX_VALUE, key.eq(Long.MAX_VALUE));
+            ((IntVector) prefix.convertShape(VectorOperators.L2I, NARROW_INTS, 0)).intoArray(prefixes, i);
+        }
+        return shift == 0;
     }
 }

@@ -2,13 +2,14 @@ package org.skyshard.executor.aggregate;
 
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.skyshard.common.vector.Bitmaps;
 
 /** Vector loops over row indexes and small integer codes. */
 final class RowKernels {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-    private static final int LANES = INTS.length();
+    static final int LANES = INTS.length();
     private static final int[] LANE_INDEXES = IntVector.zero(INTS).addIndex(1).toArray();
 
     private RowKernels() {}
@@ -45,5 +46,31 @@ final class RowKernels {
             }
         }
         return end;
+    }
+
+    /**
+     * As {@link KeyKernels#rankKeys}, with twice as many lanes, for prefixes that are not negative. Summing the sign bits
+     * of four differences at a time keeps the latency of the accumulation off the critical path.
+     */
+    static void rankPrefixes(int[] prefixes, int start, int end, int[] ranks) {
+        int unrolledEnd = end - (end - start & 3);
+        for (int i = start; i < end; i += LANES) {
+            IntVector vector = IntVector.fromArray(INTS, prefixes, i);
+            IntVector counts = IntVector.zero(INTS);
+            int other = start;
+            for (; other < unrolledEnd; other += 4) {
+                IntVector firstPair = testLess(prefixes[other], vector).add(testLess(prefixes[other + 1], vector));
+                IntVector secondPair = testLess(prefixes[other + 2], vector).add(testLess(prefixes[other + 3], vector));
+                counts = counts.add(firstPair.add(secondPair));
+            }
+            for (; other < end; other++) {
+                counts = counts.add(testLess(prefixes[other], vector));
+            }
+            counts.intoArray(ranks, i - start);
+        }
+    }
+
+    private static IntVector testLess(int value, IntVector vector) {
+        return IntVector.broadcast(INTS, value).sub(vector).lanewise(VectorOperators.LSHR, 31);
     }
 }

@@ -20,7 +20,7 @@ import org.skyshard.plan.SortKey;
 /** Sorts the rows within each segment of a list, which is fastest for the short segments of light curves. */
 public final class SegmentSorter {
     /** Up to this length, ranking by comparing all pairs is faster than a radix sort. */
-    private static final int RANKED_LENGTH = 48 * ValueKernels.LANES;
+    private static final int RANKED_LENGTH = 40 * RowKernels.LANES;
 
     private SegmentSorter() {}
 
@@ -39,9 +39,12 @@ public final class SegmentSorter {
             return sorted;
         }
         long[] words = gatherWords(column, key, InputRows.createFromList(rows, count));
-        long[] ranks = new long[RANKED_LENGTH + 2 * ValueKernels.LANES];
+        int[] prefixes = Workspace.getInstance(count).prefixes;
+        boolean exact = KeyKernels.computePrefixes(words, count, prefixes);
+        int[] ranks = new int[Math.min(count, RANKED_LENGTH) + 2 * RowKernels.LANES];
         // A NULL has the word of an extreme BIGINT, so their ties need the full comparison.
-        boolean tiesAreFinal = keys.size() == 1 && !(column instanceof LongColumn longs && longs.nulls() != null);
+        boolean tiesAreFinal =
+                exact && keys.size() == 1 && !(column instanceof LongColumn longs && longs.nulls() != null);
         IntArrayList unfinished = new IntArrayList();
         for (int segment = 0; segment < segments.count(); segment++) {
             int start = segments.offsets()[segment];
@@ -54,7 +57,7 @@ public final class SegmentSorter {
                 unfinished.add(end);
                 continue;
             }
-            KeyKernels.rankKeys(words, start, end, ranks);
+            RowKernels.rankPrefixes(prefixes, start, end, ranks);
             if (!moveDistinctRows(rows, start, end, ranks, sorted)) {
                 moveTiedRows(rows, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
             }
@@ -73,20 +76,20 @@ public final class SegmentSorter {
     }
 
     /** Moves each row to its rank, and returns false if there are ties, which lower the sum of the ranks. */
-    private static boolean moveDistinctRows(int[] rows, int start, int end, long[] ranks, int[] sorted) {
-        long rankDeficit = 0;
+    private static boolean moveDistinctRows(int[] rows, int start, int end, int[] ranks, int[] sorted) {
+        int rankDeficit = 0;
         for (int i = 0; i < end - start; i++) {
-            sorted[start + (int) ranks[i]] = rows[start + i];
+            sorted[start + ranks[i]] = rows[start + i];
             rankDeficit += i - ranks[i];
         }
         return rankDeficit == 0;
     }
 
     private static void moveTiedRows(
-            int[] rows, int start, int end, long[] ranks, int[] sorted, @Nullable IntArrayList ties) {
+            int[] rows, int start, int end, int[] ranks, int[] sorted, @Nullable IntArrayList ties) {
         int[] tieSizes = new int[end - start];
         for (int i = 0; i < end - start; i++) {
-            int rank = (int) ranks[i];
+            int rank = ranks[i];
             sorted[start + rank + tieSizes[rank]++] = rows[start + i];
         }
         for (int rank = 0; ties != null && rank < tieSizes.length; rank++) {

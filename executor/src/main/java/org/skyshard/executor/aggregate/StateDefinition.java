@@ -120,10 +120,18 @@ final class StateDefinition {
 
     /** Adds the rows that pass the calls' FILTER. */
     void addRows(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
-        long[] valid = signature.filterColumn() == NO_FILTER
+        accumulator.addRows(getArguments(batch), rows, grouping, applyFilter(batch, rows));
+    }
+
+    List<ColumnVector> getArguments(RowBatch batch) {
+        return RowCopier.viewColumns(batch, signature.argumentColumns());
+    }
+
+    /** Returns the positions that pass the calls' FILTER. */
+    long[] applyFilter(RowBatch batch, InputRows rows) {
+        return signature.filterColumn() == NO_FILTER
                 ? rows.createValidBitmap()
                 : rows.gatherBits(((BooleanColumn) batch.getColumn(signature.filterColumn())).values());
-        accumulator.addRows(RowCopier.viewColumns(batch, signature.argumentColumns()), rows, grouping, valid);
     }
 
     /** Returns the result of one of the calls for each segment of {@code rows}. */

@@ -16,6 +16,7 @@ final class Workspace {
     final double[] residuals;
     final long[] keys;
     final long[] digits;
+    final int[] prefixes;
     private final int capacity;
 
     private Workspace(int capacity) {
@@ -25,6 +26,7 @@ final class Workspace {
         residuals = new double[capacity + PADDING];
         keys = new long[capacity + PADDING];
         digits = new long[capacity + PADDING];
+        prefixes = new int[capacity + PADDING];
     }
 
     static Workspace getInstance(int count) {

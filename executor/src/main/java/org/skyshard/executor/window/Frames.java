@@ -91,11 +91,16 @@ final class Frames {
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
             int start = offsets[partition];
             int end = offsets[partition + 1];
-            for (int i = start; i < end; i++) {
-                long position = peers == null || peerIndexes == null
-                        ? i + shift
-                        : peers.offsets()[Math.clamp(peerIndexes[i] + shift, 0, peers.count())];
-                bounds[i] = Math.clamp(position, start, end);
+            int limitedShift = Math.clamp(shift, start - end, end - start);
+            if (peers == null || peerIndexes == null) {
+                for (int i = start; i < end; i++) {
+                    bounds[i] = Math.max(start, Math.min(end, i + limitedShift));
+                }
+            } else {
+                for (int i = start; i < end; i++) {
+                    bounds[i] = Math.clamp(
+                            peers.offsets()[Math.clamp(peerIndexes[i] + limitedShift, 0, peers.count())], start, end);
+                }
             }
         }
         return bounds;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Segments;
@@ -21,7 +23,6 @@ final class OrderedRows {
     private final Segments partitions;
     private final @Nullable PartitionExcerpt excerpt;
     private @Nullable Segments peerGroups;
-    private int @Nullable [] positions;
 
     OrderedRows(
             RowBatch batch,
@@ -77,14 +78,25 @@ final class OrderedRows {
 
     /** Converts a column that is indexed by position to one that is indexed by batch row. */
     ColumnVector scatterValues(ColumnVector values) {
-        if (positions == null) {
-            positions = Indexes.invertPermutation(rows, getCount(), batch.getRowCount());
-        }
-        return Vectors.gather(values, positions, batch.getRowCount());
+        return scatterValues(values, Indexes.createSequence(0, getCount()));
     }
 
     /** Returns a column whose row {@code getRows()[i]} is {@code source[sourceRows[i]]}; source row -1 gives NULL. */
     ColumnVector scatterValues(ColumnVector source, int[] sourceRows) {
+        if (source instanceof DoubleColumn(double[] values)) {
+            double[] output = new double[batch.getRowCount()];
+            for (int i = 0; i < getCount(); i++) {
+                output[rows[i]] = sourceRows[i] < 0 ? Double.NaN : values[sourceRows[i]];
+            }
+            return new DoubleColumn(output);
+        }
+        if (source instanceof FloatColumn(float[] values)) {
+            float[] output = new float[batch.getRowCount()];
+            for (int i = 0; i < getCount(); i++) {
+                output[rows[i]] = sourceRows[i] < 0 ? Float.NaN : values[sourceRows[i]];
+            }
+            return new FloatColumn(output);
+        }
         int[] sourceRowOfBatchRow = new int[batch.getRowCount()];
         for (int i = 0; i < getCount(); i++) {
             sourceRowOfBatchRow[rows[i]] = sourceRows[i];

@@ -82,6 +82,10 @@ final class ValueFunctions {
         if (shift == 0) {
             return ordered.scatterValues(values, rows);
         }
+        boolean plain = candidateRanks == null && precedingCount + followingCount == 0;
+        if (plain && call.getArgumentColumnsCount() == 1) {
+            return shiftRows((int) shift);
+        }
         int[] sourceRows = new int[ordered.getCount()];
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
@@ -105,6 +109,25 @@ final class ValueFunctions {
             sourceRows[i] = sourceRows[i] == NO_ROW ? valueCount + rows[i] : sourceRows[i];
         }
         return ordered.scatterValues(valuesThenDefaults.build(), sourceRows);
+    }
+
+    /** The common case: shifts all rows at once, and then replaces those that crossed a partition boundary by NULL. */
+    private ColumnVector shiftRows(int shift) {
+        int[] rows = ordered.getRows();
+        int[] sourceRows = new int[ordered.getCount()];
+        if (Math.abs(shift) < sourceRows.length) {
+            System.arraycopy(
+                    rows, Math.max(0, shift), sourceRows, Math.max(0, -shift), sourceRows.length - Math.abs(shift));
+        }
+        int[] offsets = ordered.getPartitions().offsets();
+        for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
+            int missingCount = Math.min(Math.abs(shift), offsets[partition + 1] - offsets[partition]);
+            int start = shift < 0 ? offsets[partition] : offsets[partition + 1] - missingCount;
+            for (int i = start; i < start + missingCount; i++) {
+                sourceRows[i] = NO_ROW;
+            }
+        }
+        return ordered.scatterValues(values, sourceRows);
     }
 
     /** Evaluates FIRST_VALUE, LAST_VALUE or NTH_VALUE over frames whose ranges are in window order. */

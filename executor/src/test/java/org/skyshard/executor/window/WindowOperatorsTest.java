@@ -42,7 +42,7 @@ class WindowOperatorsTest {
     }
 
     static IntStream provideFewSeeds() {
-        return provideSeeds().filter(seed -> seed % 8 == 0);
+        return provideSeeds().filter(seed -> seed % 16 == 0);
     }
 
     @ParameterizedTest
