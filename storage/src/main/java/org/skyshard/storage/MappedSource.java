@@ -6,8 +6,10 @@ import java.lang.foreign.ValueLayout;
 import java.util.function.LongConsumer;
 import org.skyshard.storage.parquet.PageDirectory.Extent;
 
-/** Scans a memory mapping. The JVM reports a disk error or a truncated file during an access as InternalError. */
+/** Scans a memory mapping. */
 final class MappedSource extends ScanSource {
+    private static final int FILL_READ_BYTES = 256 << 10;
+
     MappedSource(String name, FileEntry entry, FileCache cache, ScanThrottle throttle, LongConsumer byteCounter) {
         super(name, entry, cache, throttle, byteCounter);
     }
@@ -15,17 +17,21 @@ final class MappedSource extends ScanSource {
     @Override
     LoadedExtent loadExtent(Extent extent) throws IOException {
         MemorySegment mapping = file.getMapping();
-        try {
-            mapping.asSlice(extent.offset(), extent.length()).load();
-        } catch (InternalError e) {
-            throw new IOException("cannot read mapped bytes at offset " + extent.offset(), e);
+        if (!mapping.asSlice(extent.offset(), extent.length()).isLoaded()) {
+            fillPageCache(extent);
         }
-        return (offset, length, target) -> {
-            try {
+        return (offset, length, target) ->
                 MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-            } catch (InternalError e) {
-                throw new IOException("cannot read mapped bytes at offset " + offset, e);
-            }
-        };
+    }
+
+    /**
+     * Reads with system calls and discards the bytes. A page fault that waits for the disk would delay every safepoint,
+     * and would report a disk error asynchronously.
+     */
+    private void fillPageCache(Extent extent) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(FILL_READ_BYTES, extent.length())];
+        for (long done = 0; done < extent.length(); done += buffer.length) {
+            file.readBytes(extent.offset() + done, (int) Math.min(buffer.length, extent.length() - done), buffer);
+        }
     }
 }

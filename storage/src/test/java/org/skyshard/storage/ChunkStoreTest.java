@@ -159,6 +159,25 @@ class ChunkStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(ScanMode.class)
+    void fileThatIsTruncatedWhileOpenIsCorrupt(ScanMode mode) throws IOException {
+        Path path = root.resolve(manifest.getUnitFiles(DENSE_CHUNK).getFirst().name());
+        byte[] original = Files.readAllBytes(path);
+        try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(mode));
+                ChunkVisit prefetched = store.openScan(manifest, DENSE_CHUNK)) {
+            prefetched.prefetch("star", new int[] {1});
+            Files.write(path, new byte[0]);
+            assertThatThrownBy(() -> readDenseChunk(store)).isInstanceOf(CorruptFileException.class);
+            if (mode == ScanMode.MAPPED) {
+                assertThatThrownBy(() -> readColumn(prefetched.getTable("star"), 1))
+                        .isInstanceOf(CorruptFileException.class);
+            }
+        } finally {
+            replaceFile(path, original);
+        }
+    }
+
     @Test
     void interruptedReaderDoesNotAffectOthers() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);

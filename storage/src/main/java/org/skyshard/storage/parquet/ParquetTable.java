@@ -56,6 +56,9 @@ public final class ParquetTable implements TableData {
             }
         } catch (IOException e) {
             throw source.reportCorruption(e);
+        } catch (InternalError e) {
+            // A fault in a mapped file. Compiled code raises it late, but before the checksum's exception is complete.
+            throw source.reportCorruption(new IOException("cannot read mapped bytes at offset " + page.offset(), e));
         }
         return body;
     }
