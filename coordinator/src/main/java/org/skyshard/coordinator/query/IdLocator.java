@@ -163,7 +163,7 @@ final class IdLocator {
                             .locateIds(request.build()),
                     new FutureCallback<>() {
                         @Override
-                        public void onSuccess(ChunkRowsList rows) {
+                        public void onSuccess(@Nullable ChunkRowsList rows) {
                             replies.add(new Reply(shards, worker.id(), rows, null));
                         }
 

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
@@ -49,10 +51,18 @@ public final class PartialFetcher {
         if (partial.getHolderId().equals(runtime.getLocalNode().id())) {
             return toStream(scopes.getFile(queryId, partial.getName()).readPartition(partition));
         }
-        NodeInfo holder = runtime.getMembership()
-                .findNode(partial.getHolderId())
-                .orElseThrow(() ->
-                        new SkyshardException(ErrorCode.UNAVAILABLE, partial.getHolderId() + " is not registered"));
+        // A channel depends only on the node's identity and address.
+        HostAndPort address = HostAndPort.fromString(partial.getHolderAddress());
+        NodeInfo holder = new NodeInfo(
+                partial.getHolderId(),
+                NodeRole.WORKER,
+                partial.getHolderIncarnation(),
+                address.getHost(),
+                address.getPort(),
+                "",
+                0,
+                0,
+                "");
         return new RemoteStream(
                 TaskServiceGrpc.newBlockingV2Stub(runtime.getChannels().getChannel(holder, Lane.BULK))
                         .readPartial(ReadPartialRequest.newBuilder()

@@ -14,7 +14,11 @@ import org.skyshard.exchange.protocol.Partial;
 
 /** Reads one partition of a list of partial results, in list order. A lost one is an {@link UnreadablePartialException}. */
 public final class PartialReader implements BatchSource {
-    private static final int OPEN_STREAM_COUNT = 4;
+    /** Many small transfers are bound by latency, so they overlap; each large one buffers a few megabytes. */
+    private static final int MAXIMUM_STREAM_COUNT = 48;
+
+    private static final long READ_AHEAD_BYTES = 16 << 20;
+    private static final long STREAM_BUFFER_BYTES = 2 << 20;
 
     private final PartialFetcher fetcher;
     private final String queryId;
@@ -24,6 +28,7 @@ public final class PartialReader implements BatchSource {
     private final Queue<FrameStream> streams = new ArrayDeque<>();
 
     private int currentIndex;
+    private long bufferBytes;
     private InputStream frames = InputStream.nullInputStream();
 
     public PartialReader(PartialFetcher fetcher, String queryId, List<Partial> partials, int partition) {
@@ -45,7 +50,7 @@ public final class PartialReader implements BatchSource {
                 ByteString next = streams.element().readFrames();
                 if (next == null) {
                     streams.remove();
-                    currentIndex++;
+                    bufferBytes -= estimateBufferBytes(currentIndex++);
                 } else {
                     frames = next.newInput();
                 }
@@ -58,14 +63,22 @@ public final class PartialReader implements BatchSource {
 
     private void openStreams() {
         for (int index = currentIndex + streams.size();
-                index < partials.size() && streams.size() < OPEN_STREAM_COUNT;
+                index < partials.size() && streams.size() < MAXIMUM_STREAM_COUNT && bufferBytes < READ_AHEAD_BYTES;
                 index++) {
+            bufferBytes += estimateBufferBytes(index);
             try {
                 streams.add(fetcher.openStream(queryId, partials.get(index), partition));
             } catch (RuntimeException e) {
                 throw classifyFailure(index, e);
             }
         }
+    }
+
+    private long estimateBufferBytes(int index) {
+        return Math.min(
+                STREAM_BUFFER_BYTES,
+                partials.get(index).getByteCount()
+                        / Math.max(1, partials.get(index).getPartitionCount()));
     }
 
     private SkyshardException classifyFailure(int index, RuntimeException failure) {

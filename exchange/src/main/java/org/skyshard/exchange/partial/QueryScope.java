@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Partial;
@@ -57,13 +58,12 @@ public final class QueryScope {
             diskByteCount.addAndGet(-bytes);
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the query needs more than query.disk_quota=" + owner.diskQuotaBytes + " bytes on "
-                            + owner.node.id());
+                    "the query needs more than query.disk_quota=" + owner.diskQuotaBytes + " bytes on " + owner.nodeId);
         }
         if (total >>> DISK_CHECK_SHIFT != (total - bytes) >>> DISK_CHECK_SHIFT
                 && owner.fileStore.getAvailableBytes() < bytes) {
             diskByteCount.addAndGet(-bytes);
-            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk of " + owner.node.id() + " is full");
+            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk of " + owner.nodeId + " is full");
         }
     }
 
@@ -73,7 +73,11 @@ public final class QueryScope {
 
     void addFile(Partial.Builder partial, PartialFile file) {
         files.put(partial.getName(), file);
-        partial.setHolderId(owner.node.id()).setHolderIncarnation(owner.node.incarnation());
+        NodeInfo holder = owner.runtime.getLocalNode();
+        partial.setHolderId(owner.nodeId)
+                .setHolderIncarnation(holder.incarnation())
+                .setHolderAddress(holder.getAddress())
+                .setPartitionCount(file.extentsByPartition().size());
     }
 
     /** Frees everything, including memory that a failed operator did not release. Requires that no task runs. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.skyshard.cluster.NodeConfiguration;
+import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileStore;
-import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -22,7 +22,8 @@ public final class QueryScopes {
     /** Long enough for another coordinator to take a job over and renew it. */
     public static final Duration LEASE_DURATION = Duration.ofMinutes(2);
 
-    final NodeInfo node;
+    final NodeRuntime runtime;
+    final String nodeId;
     final FileStore fileStore;
     final long diskQuotaBytes;
     private final MemoryBudget scanMemory;
@@ -30,9 +31,11 @@ public final class QueryScopes {
     private final AtomicLong partialCount = new AtomicLong();
     private final Map<String, QueryScope> scopes = new HashMap<>();
 
-    public QueryScopes(NodeConfiguration configuration, NodeInfo node, FileStore fileStore) {
-        this.node = node;
-        this.fileStore = fileStore;
+    public QueryScopes(NodeRuntime runtime) {
+        NodeConfiguration configuration = runtime.getConfiguration();
+        this.runtime = runtime;
+        this.nodeId = configuration.id();
+        this.fileStore = runtime.getFileStore();
         this.diskQuotaBytes = configuration.settings().getBytes("query.disk_quota", 1L << 40);
         this.scanMemory = new MemoryBudget(
                 configuration.settings().getBytes("query.scan_memory", configuration.memoryBytes() * 2 / 5), null);
@@ -123,7 +126,7 @@ public final class QueryScopes {
         QueryScope scope = scopes.get(queryId);
         PartialFile file = scope == null ? null : scope.files.get(name);
         if (file == null) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, node.id() + " does not hold partial result " + name);
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, nodeId + " does not hold partial result " + name);
         }
         return file;
     }
@@ -137,6 +140,6 @@ public final class QueryScopes {
     }
 
     String createPartialName() {
-        return Long.toUnsignedString(node.incarnation(), 36) + "-" + partialCount.incrementAndGet();
+        return Long.toUnsignedString(runtime.getLocalNode().incarnation(), 36) + "-" + partialCount.incrementAndGet();
     }
 }

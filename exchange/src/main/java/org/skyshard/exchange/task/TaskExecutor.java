@@ -49,7 +49,7 @@ public final class TaskExecutor implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored")
     public TaskExecutor(NodeRuntime runtime, TableProvider tables, ChunkTaskRunner chunkRunner) {
         int coreCount = runtime.getConfiguration().coreCount();
-        this.scopes = new QueryScopes(runtime.getConfiguration(), runtime.getLocalNode(), runtime.getFileStore());
+        this.scopes = new QueryScopes(runtime);
         this.tables = tables;
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(runtime, scopes);
