@@ -37,3 +37,10 @@ SELECT COUNT(object_id), COUNT(detection_id), SUM(CAST(detection_id * 1000 AS SM
 = SELECT COUNT(object_id), COUNT(detection_id), SUM(detection_id * 1000) FILTER (WHERE detection_id < 30) FROM detection
 SELECT COUNT(*) BETWEEN 50 AND 200, COUNT(DISTINCT band), COUNT(DISTINCT RAND()) = COUNT(*) FROM (SELECT band FROM detection) s WHERE RAND() < 0.1
 = SELECT TRUE, 3, TRUE
+
+-- Keys that an ID determines, and keys that only appear to be
+SELECT o.class, o.is_primary, o.flux * 2, d.band, d.object_id, o.object_id, COUNT(DISTINCT d.visit_id), MIN(o.class) FROM object o JOIN detection d ON d.object_id = o.object_id GROUP BY 1, 2, 3, 4, 5, 6
+WITH o AS (SELECT * FROM object) SELECT a.object_id, a.class, b.class, COUNT(DISTINCT b.flags), MEDIAN(b.flux) FROM o a JOIN o b ON a.tract = b.tract GROUP BY 1, 2, 3
+SELECT e.source_id, e.magnitude, e.ra, COUNT(*) FROM object o LEFT JOIN external e ON e.source_id = o.tract GROUP BY 1, 2, 3
+SELECT s.object_id, COUNT(*) FROM (SELECT object_id, o.ra, o.dec, COUNT(*) AS n FROM object o JOIN detection USING (object_id) GROUP BY 1, 2, 3) s JOIN external e ON DISTANCE(s.ra, s.dec, e.ra, e.dec) < 0.03 WHERE n > 1 GROUP BY 1
+SELECT a.object_id, a.class, COUNT(DISTINCT b.flux), MEDIAN(b.flux) FROM (SELECT * FROM object ORDER BY object_id LIMIT 99) t JOIN object a ON a.tract = t.tract JOIN object b ON b.object_id = t.object_id GROUP BY 1, 2

@@ -101,10 +101,11 @@ final class GroupingPlanner {
         Aggregate.Builder message = encodeAggregate(aggregate, input, Aggregate.Mode.COMPLETE);
         findClusteredKey(aggregate.input(), input, aggregate.keys())
                 .ifPresent(key -> message.setClusteredColumn(input.getIndex(key)));
+        // An output column that is also an input column is a key, or a value that the keys determine.
         return Fragment.create(
                 input.createParent().setAggregate(message),
                 aggregate.getColumns(),
-                input.distribution().project(Relations.createIdentity(aggregate.keys())));
+                input.distribution().project(Relations.createIdentity(aggregate.getColumns())));
     }
 
     /** Returns true if all rows with equal keys are in one unit of one branch. */

@@ -38,7 +38,7 @@ final class AggregateRewriting {
     }
 
     Relation rewrite(Relation.Aggregate original) {
-        Relation.Aggregate aggregate = removeCountArguments(original);
+        Relation.Aggregate aggregate = DependentKeys.rewrite(removeCountArguments(original));
         Relation counts = countFromStatistics(aggregate);
         if (counts != null) {
             return counts;
