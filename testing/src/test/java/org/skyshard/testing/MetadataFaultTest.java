@@ -1,0 +1,138 @@
+package org.skyshard.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.membership.NodeRegistration;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * Kills random sets of metadata members under a stream of writes. In each round one of them returns with an empty or
+ * old disk, and often another is killed again while they restart. {@code -Dskyshard.rounds=N} lengthens the run.
+ */
+class MetadataFaultTest {
+    private static final int ROUND_COUNT = Integer.getInteger("skyshard.rounds", 3);
+    private static final int MEMBER_COUNT = Integer.getInteger("skyshard.members", 3);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Random random = new Random(Long.getLong("skyshard.seed", 1));
+    private final Set<String> acknowledgedNames = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean finished = new AtomicBoolean();
+
+    @TempDir
+    Path directory;
+
+    private static void copyTree(Path source, Path destination) throws IOException {
+        LocalFileStore.deleteTree(destination);
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, destination.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    private void writeEntries(ZooKeeperStore store) {
+        for (int number = 0; !finished.get(); number++) {
+            try {
+                store.commit(new MetadataOperation.Create("/entries/" + number, new byte[0]));
+                acknowledgedNames.add(Integer.toString(number));
+            } catch (SkyshardException _) {
+                // An unacknowledged write may or may not survive.
+            }
+            Concurrency.sleepFor(Duration.ofMillis(5));
+        }
+    }
+
+    private void awaitWrites() {
+        int previousCount = acknowledgedNames.size();
+        await().atMost(TIMEOUT).until(() -> acknowledgedNames.size() > previousCount + 20);
+    }
+
+    private void injectFaults(ProcessCluster cluster) throws IOException {
+        List<String> memberIds = new ArrayList<>(cluster.listNodeIds(NodeRole.METADATA));
+        Collections.shuffle(memberIds, random);
+        // The first member misses some writes, and the second then forgets them.
+        if (random.nextBoolean()) {
+            cluster.killNodes(memberIds.getFirst());
+            awaitWrites();
+        }
+        cluster.killNodes(
+                memberIds.subList(1, 2 + random.nextInt(MEMBER_COUNT - 1)).toArray(String[]::new));
+        Path dataDirectory = cluster.getNode(memberIds.get(1)).getDataDirectory();
+        Path oldCopy = directory.resolve("old-" + memberIds.get(1));
+        if (Files.exists(oldCopy) && random.nextBoolean()) {
+            copyTree(oldCopy, dataDirectory);
+        } else {
+            copyTree(dataDirectory, oldCopy);
+            cluster.wipeNode(memberIds.get(1));
+        }
+        CompletableFuture<Void> secondKill = CompletableFuture.completedFuture(null);
+        if (random.nextBoolean()) {
+            String memberId = memberIds.get(random.nextInt(MEMBER_COUNT));
+            secondKill = CompletableFuture.runAsync(
+                    () -> cluster.killNodes(memberId),
+                    CompletableFuture.delayedExecutor(random.nextInt(4000), TimeUnit.MILLISECONDS));
+        }
+        cluster.launchNodes();
+        secondKill.join();
+        cluster.restartNodes();
+        awaitWrites();
+    }
+
+    @Test
+    void losesNoAcknowledgedWrite() throws IOException {
+        try (ProcessCluster cluster =
+                        ProcessCluster.startCluster(directory.resolve("cluster"), MEMBER_COUNT, 1, 1, Map.of());
+                ZooKeeperStore store = new ZooKeeperStore(
+                        cluster.getMetadataAddresses(), ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            executor.execute(() -> writeEntries(store));
+            try {
+                awaitWrites();
+                for (int round = 0; round < ROUND_COUNT; round++) {
+                    injectFaults(cluster);
+                }
+            } finally {
+                finished.set(true);
+            }
+            for (String address : cluster.getMetadataAddresses().split(",")) {
+                try (ZooKeeperStore member =
+                        new ZooKeeperStore(address, ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null)) {
+                    Set<String> missingNames = new HashSet<>(acknowledgedNames);
+                    await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(member::awaitWriteBarrier);
+                    member.listChildren("/entries").forEach(missingNames::remove);
+                    assertThat(missingNames).as("writes missing on %s", address).isEmpty();
+                }
+            }
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(NodeRegistration.listNodeIds(store))
+                            .containsExactly("coordinator-0", "worker-0"));
+            System.out.println(acknowledgedNames.size() + " acknowledged writes survived " + ROUND_COUNT + " rounds");
+        }
+    }
+}
