@@ -14,6 +14,6 @@ public final class Fragments {
     }
 
     public static SharedScan createSharedScan() {
-        return new SharedScanExecutor();
+        return new SharedScanExecutor(SharedScanExecutor.DEFAULT_BATCH_ROW_COUNT);
     }
 }

@@ -9,8 +9,7 @@ import org.skyshard.plan.Function;
 
 /** CASE, whose arguments are (condition, result, ..., default). Each is evaluated only at the rows that reach it. */
 final class CaseNode extends Node {
-    private final RowSelection remainingRows = new RowSelection();
-    private final RowSelection branchRows = new RowSelection();
+
     private final VectorAssembler assembler;
 
     CaseNode(ExpressionGraph graph, Node[] arguments) {
@@ -22,6 +21,8 @@ final class CaseNode extends Node {
     ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
         int rowCount = graph.getRowCount();
         assembler.begin(rowCount, previous == null);
+        RowSelection remainingRows = graph.pool.acquireSelection();
+        RowSelection branchRows = graph.pool.acquireSelection();
         Selection remaining = rows;
         int defaultIndex = arguments.length - 1;
         for (int index = 0; index < defaultIndex && remaining.getCount() > 0; index += 2) {
@@ -35,6 +36,8 @@ final class CaseNode extends Node {
         if (remaining.getCount() > 0) {
             assembler.copyRows(arguments[defaultIndex].evaluate(remaining), remaining);
         }
+        graph.pool.releaseSelection(branchRows);
+        graph.pool.releaseSelection(remainingRows);
         return assembler.finish();
     }
 }

@@ -29,6 +29,9 @@ public final class ExpressionGraph {
     /** For one node's use between evaluating its arguments and returning. */
     final RowSelection scratchRows = new RowSelection();
 
+    /** The selection of the view that is being consumed. */
+    final RowSelection viewRows = new RowSelection();
+
     private final Map<NodeKey, Node> nodes = new HashMap<>();
     private final Map<Object, Object> sharedValues = new HashMap<>();
     private final List<VectorBuffer> scratchBuffers = new ArrayList<>();

@@ -13,8 +13,6 @@ import org.skyshard.plan.Function;
 final class LogicalNode extends Node {
     private static final double WORD_LOOP_NANOS = 0.01;
 
-    private final RowSelection undecidedRows = new RowSelection();
-
     LogicalNode(ExpressionGraph graph, Function function, Node[] arguments) {
         super(graph, function, DataType.BOOLEAN, arguments, WORD_LOOP_NANOS, false);
     }
@@ -23,6 +21,7 @@ final class LogicalNode extends Node {
     ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
         int rowCount = graph.getRowCount();
         boolean isConjunction = signature == Function.AND;
+        RowSelection undecidedRows = graph.pool.acquireSelection();
         Selection undecided = rows;
         for (int index = 0; index < arguments.length && undecided.getCount() > 0; index++) {
             long[] trueRows = arguments[index].evaluateBitmap(undecided);
@@ -36,6 +35,7 @@ final class LogicalNode extends Node {
         for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
             bitmap[word] = words[word] ^ inversion;
         }
+        graph.pool.releaseSelection(undecidedRows);
         return new BooleanColumn(bitmap, null);
     }
 }

@@ -39,7 +39,7 @@ public abstract class Node {
     private @Nullable ColumnVector result;
     private boolean complete;
     private @Nullable RowSelection definedRows;
-    private @Nullable RowSelection unitedRows;
+
     private long requestedRowCount;
     private int availableRowCount;
     private boolean expectsDenseRequests;
@@ -86,12 +86,15 @@ public abstract class Node {
         if (previous != null && complete) {
             return previous;
         }
+        RowSelection unitedRows = null;
         Selection required = rows;
         if (!canFail && (expectsDenseRequests || requestedRowCount >= denseFraction * availableRowCount)) {
             required = graph.getAvailableRows();
         } else if (previous != null) {
-            required = uniteWithDefinedRows(rows);
+            unitedRows = graph.pool.acquireSelection();
+            required = unitedRows.setUnion(rows, getDefinedRows().getBitmap(), graph.getRowCount());
             if (required.getCount() == getDefinedRows().getCount()) {
+                graph.pool.releaseSelection(unitedRows);
                 return previous;
             }
         }
@@ -103,6 +106,9 @@ public abstract class Node {
             releasePrivateArguments();
         } else {
             getDefinedRows().setBitmap(required.getBitmap(), graph.getRowCount());
+        }
+        if (unitedRows != null) {
+            graph.pool.releaseSelection(unitedRows);
         }
         return values;
     }
@@ -145,13 +151,6 @@ public abstract class Node {
         availableRowCount = graph.getAvailableRows().getCount();
         requestedRowCount = 0;
         result = null;
-    }
-
-    private Selection uniteWithDefinedRows(Selection rows) {
-        if (unitedRows == null) {
-            unitedRows = new RowSelection();
-        }
-        return unitedRows.setUnion(rows, getDefinedRows().getBitmap(), graph.getRowCount());
     }
 
     private void releasePrivateArguments() {

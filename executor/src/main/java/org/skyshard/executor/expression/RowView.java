@@ -5,22 +5,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 
-/** One query's condition and columns in a graph, as a view of the graph's current batch. */
+/** One query's condition and columns in a graph, as a view of the graph's current batch. A graph's views take turns. */
 public final class RowView implements RowBatch {
     final Node condition;
     final Node[] columns;
 
     private final ExpressionGraph graph;
-    private final RowSelection filteredRows = new RowSelection();
-    private Selection selection = filteredRows;
+    private Selection selection;
 
     public RowView(Node condition, List<Node> columns) {
         this.condition = condition;
         this.columns = columns.toArray(Node[]::new);
         graph = condition.graph;
+        selection = graph.viewRows;
     }
 
     public ExpressionGraph getGraph() {
@@ -38,7 +37,7 @@ public final class RowView implements RowBatch {
         if (available.getCount() == 0 || selectsAllRows()) {
             selection = available;
         } else {
-            selection = filteredRows.setIntersection(available, condition.evaluateBitmap(available), getRowCount());
+            selection = graph.viewRows.setIntersection(available, condition.evaluateBitmap(available), getRowCount());
         }
         return selection.getCount() > 0;
     }

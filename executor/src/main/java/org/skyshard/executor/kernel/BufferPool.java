@@ -1,6 +1,7 @@
 package org.skyshard.executor.kernel;
 
 import java.util.ArrayDeque;
+import org.skyshard.executor.operator.RowSelection;
 
 /**
  * Free arrays of one thread. The most recently released array is reused first because it is still in the cache, so the
@@ -13,6 +14,17 @@ public final class BufferPool {
     final ArrayDeque<float[]> floats = new ArrayDeque<>(0);
     final ArrayDeque<long[]> longs = new ArrayDeque<>(0);
     final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
+    final ArrayDeque<long[]> bitmaps = new ArrayDeque<>(0);
+    private final ArrayDeque<RowSelection> selections = new ArrayDeque<>(0);
+
+    /** Returns a selection with arbitrary contents. The caller may drop it instead of releasing it. */
+    public RowSelection acquireSelection() {
+        return selections.isEmpty() ? new RowSelection() : selections.removeLast();
+    }
+
+    public void releaseSelection(RowSelection selection) {
+        selections.addLast(selection);
+    }
 
     /** Rounds up so that batches of slightly different sizes, with a few spare rows, reuse the same arrays. */
     public static int getCapacity(int rowCount) {

@@ -67,10 +67,12 @@ public final class VectorBuffer {
     }
 
     public long[] getBitmap(int rowCount) {
-        if (bitmap == null || bitmap.length < Bitmaps.getWordCount(rowCount)) {
-            bitmap = Bitmaps.allocate(BufferPool.getCapacity(rowCount));
+        long[] array = bitmap != null ? bitmap : pool.bitmaps.pollLast();
+        if (array == null || array.length < Bitmaps.getWordCount(rowCount)) {
+            array = Bitmaps.allocate(BufferPool.getCapacity(rowCount));
         }
-        return bitmap;
+        bitmap = array;
+        return array;
     }
 
     /** Returns rows {@code rows[0, count)} of the source, in this buffer's arrays; row -1 gives NULL. */
@@ -88,6 +90,10 @@ public final class VectorBuffer {
 
     /** Returns the arrays to the pool, which invalidates every vector built on them. */
     public void release() {
+        if (bitmap != null) {
+            pool.bitmaps.addLast(bitmap);
+            bitmap = null;
+        }
         if (doubles != null) {
             pool.doubles.addLast(doubles);
             doubles = null;

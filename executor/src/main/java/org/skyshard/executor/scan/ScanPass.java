@@ -1,13 +1,14 @@
 package org.skyshard.executor.scan;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.ParentMapping;
 import org.skyshard.executor.expression.ReleaseSchedule;
@@ -23,7 +24,11 @@ import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
  * which end at parent boundaries, so that the parent's results serve all of them. Orphans come last.
  */
 final class ScanPass {
-    private static final int BATCH_ROW_COUNT = Batch.TARGET_ROW_COUNT;
+    /** Queries that read the same columns run one after another, while those are in the cache. */
+    private static final Comparator<Consumer> COLUMN_ORDER =
+            Comparator.comparing(Consumer::columns, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
+
+    private final int batchRowCount;
 
     private final BufferPool pool;
     private final TableScan parent;
@@ -37,8 +42,7 @@ final class ScanPass {
         final ExpressionGraph graph;
         final @Nullable ParentMapping parentMapping;
         final int idColumn;
-        final List<PipelineAddress> pipelines = new ArrayList<>();
-        final List<RowView> views = new ArrayList<>();
+        final List<Consumer> consumers = new ArrayList<>();
         int firstViewIndex;
 
         TableScan(String name, ExpressionGraph graph, @Nullable ParentMapping parentMapping, int idColumn) {
@@ -49,9 +53,12 @@ final class ScanPass {
         }
     }
 
+    private record Consumer(PipelineAddress address, RowView view, List<Integer> columns) {}
+
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch, int[] offsets) {}
 
-    ScanPass(String sliceTable, BufferPool pool) {
+    ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
+        this.batchRowCount = batchRowCount;
         this.pool = pool;
         parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
         tables.put(sliceTable, parent);
@@ -71,8 +78,9 @@ final class ScanPass {
                         new ExpressionGraph(pool),
                         new ParentMapping(parent.graph),
                         instance.getFragment().getContext().getIdColumn(name)));
-        table.views.add(instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping));
-        table.pipelines.add(address);
+        RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
+        table.consumers.add(
+                new Consumer(address, view, pipeline.source().getScan().getColumnsList()));
     }
 
     /** Call it once, after the last pipeline is added. */
@@ -80,7 +88,8 @@ final class ScanPass {
         List<RowView> views = new ArrayList<>();
         for (TableScan table : tables.values()) {
             table.firstViewIndex = views.size();
-            views.addAll(table.views);
+            table.consumers.sort(COLUMN_ORDER);
+            table.consumers.forEach(consumer -> views.add(consumer.view()));
         }
         schedule = new ReleaseSchedule(views);
     }
@@ -95,8 +104,9 @@ final class ScanPass {
             tables.values().forEach(table -> table.graph.detachInput());
         }
         for (TableScan table : tables.values()) {
-            for (PipelineAddress address : table.pipelines) {
-                execution.runStep(address, (_, pipeline) -> pipeline.head().finishUnit());
+            for (Consumer consumer : table.consumers) {
+                execution.runStep(
+                        consumer.address(), (_, pipeline) -> pipeline.head().finishUnit());
             }
         }
     }
@@ -114,8 +124,8 @@ final class ScanPass {
         }
         TableRowBatch parentBatch = execution.openTable(parent.name, parent.idColumn);
         int endRow = execution.slice.endRow();
-        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += BATCH_ROW_COUNT) {
-            int rowCount = Math.min(BATCH_ROW_COUNT, endRow - firstRow);
+        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += batchRowCount) {
+            int rowCount = Math.min(batchRowCount, endRow - firstRow);
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {
@@ -133,7 +143,7 @@ final class ScanPass {
         while (firstParent < parentBatchEnd) {
             int firstRow = offsets[firstParent];
             int endParent = firstParent + 1;
-            while (endParent < parentBatchEnd && offsets[endParent + 1] - firstRow <= BATCH_ROW_COUNT) {
+            while (endParent < parentBatchEnd && offsets[endParent + 1] - firstRow <= batchRowCount) {
                 endParent++;
             }
             if (offsets[endParent] > firstRow) {
@@ -151,10 +161,8 @@ final class ScanPass {
 
     private void scanOrphans(SliceExecution execution, ChildCursor child) {
         int endRow = child.batch().getTableRowCount();
-        for (int firstRow = child.offsets()[child.offsets().length - 1];
-                firstRow < endRow;
-                firstRow += BATCH_ROW_COUNT) {
-            int rowCount = Math.min(BATCH_ROW_COUNT, endRow - firstRow);
+        for (int firstRow = child.offsets()[child.offsets().length - 1]; firstRow < endRow; firstRow += batchRowCount) {
+            int rowCount = Math.min(batchRowCount, endRow - firstRow);
             child.mapping().setOrphans(rowCount);
             child.batch().setRange(firstRow, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
@@ -163,9 +171,9 @@ final class ScanPass {
 
     private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {
         table.graph.beginBatch(batch);
-        for (int index = 0; index < table.views.size(); index++) {
-            RowView view = table.views.get(index);
-            execution.runStep(table.pipelines.get(index), (instance, pipeline) -> {
+        for (int index = 0; index < table.consumers.size(); index++) {
+            RowView view = table.consumers.get(index).view();
+            execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
                 instance.getFragment().getContext().checkCancelled();
                 if (!pipeline.head().isSatisfied() && view.selectRows()) {
                     pipeline.head().consume(view);

@@ -15,9 +15,21 @@ import org.skyshard.executor.kernel.BufferPool;
 
 /** Keeps its compiled passes for as long as successive slices have the same fragments in the same order. */
 public final class SharedScanExecutor implements SharedScan {
+    /**
+     * The columns of many queries exceed the L2 cache at any useful size, so larger batches win by touching each query's
+     * own state less often. See journal/shared-scan.md.
+     */
+    public static final int DEFAULT_BATCH_ROW_COUNT = 16_384;
+
+    private final int batchRowCount;
     private final BufferPool pool = new BufferPool();
     private final SortedMap<Integer, ScanPass> passes = new TreeMap<>();
     private List<CompiledFragment> compiledFragments = List.of();
+
+    /** @param batchRowCount the most rows in a batch, unless one parent has more children */
+    public SharedScanExecutor(int batchRowCount) {
+        this.batchRowCount = batchRowCount;
+    }
 
     @Override
     public void execute(ChunkData chunk, Slice slice, List<FragmentInstance> instances) {
@@ -52,7 +64,9 @@ public final class SharedScanExecutor implements SharedScan {
             List<Pipeline> pipelines = instance.getPipelines();
             try {
                 for (int pipelineIndex = 0; pipelineIndex < pipelines.size(); pipelineIndex++) {
-                    passes.computeIfAbsent(pipelines.get(pipelineIndex).pass(), _ -> new ScanPass(sliceTable, pool))
+                    passes.computeIfAbsent(
+                                    pipelines.get(pipelineIndex).pass(),
+                                    _ -> new ScanPass(sliceTable, batchRowCount, pool))
                             .addPipeline(instance, instanceIndex, pipelineIndex);
                 }
             } catch (RuntimeException | StackOverflowError failure) {

@@ -58,7 +58,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
         childOffsets = new int[parentCount + 1];
         for (int parent = 0; parent < parentCount; parent++) {
             addRow(PARENT, 3L * parent, values.createValue(ValueType.INTEGER));
-            int childCount = parent == 1000 ? 4200 : random.nextInt(parentCount > 1000 ? 2 : 70);
+            int childCount = parent == 1000 ? 900 : random.nextInt(parentCount > 1000 ? 2 : 70);
             for (int child = 0; child < childCount; child++) {
                 addRow(CHILD, 3L * parent, values.createValue(ValueType.INTEGER));
             }

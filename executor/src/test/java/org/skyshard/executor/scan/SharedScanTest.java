@@ -169,14 +169,14 @@ class SharedScanTest {
     }
 
     static IntStream getSeeds() {
-        return IntStream.range(0, Integer.getInteger("skyshard.test.seedCount", 18));
+        return IntStream.range(0, Integer.getInteger("skyshard.test.seedCount", 30));
     }
 
     @ParameterizedTest
     @MethodSource("getSeeds")
     void matchesReferenceForQueriesThatShareAScan(int seed) {
         Random random = new Random(seed);
-        int parentCount = List.of(0, 3, 150, 150, 150, 4500).get(seed % 6);
+        int parentCount = List.of(0, 3, 60, 60, 150, 1500).get(seed % 6);
         RandomChunk chunk = new RandomChunk(random, parentCount);
         RandomPlans plans = new RandomPlans(random, new HashMap<>());
         List<Query> queries = new ArrayList<>();
@@ -190,7 +190,7 @@ class SharedScanTest {
             }
         }
 
-        SharedScan scan = Fragments.createSharedScan();
+        SharedScan scan = new SharedScanExecutor(random.nextInt(40, 700));
         List<FragmentInstance> instances = queries.stream().map(Query::instance).toList();
         int boundary = random.nextInt(Math.min(parentCount, 300) + 1);
         scan.execute(chunk, new Slice(PARENT, 0, boundary, false), instances);
