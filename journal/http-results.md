@@ -54,10 +54,18 @@ Parquet, one change at a time:
 | Write on a separate thread, so that a row group's write overlaps the next one's encoding | 452-484 to 504-607 MB/s (fake backend, load 12). Kept. |
 | Encode a row group's columns as four fork-join tasks | On a cluster (636 MB, load 34), 227-286 to 251-379 MB/s. |
 | Read a whole row group ahead | 231-375 MB/s serial and 280-367 with the four tasks. The gain of the tasks vanished, so they were removed: the guess that the encoder alone was the limit was wrong. |
-| Row groups of 4 MiB instead of 16 MiB, growing with the result to 32 MiB | 379-422 MB/s once warm (load 52), not measured alternately. Kept for its memory: a download holds about five row groups. |
+| Row groups of 4 MiB instead of 16 MiB, growing with the result to 32 MiB | 379-422 MB/s once warm (load 52), not measured alternately. Kept for its memory: a download holds several row groups. |
 
 On that cluster VOTable ran at 440-620 MB/s (load 46). Parquet did not reach 500 MB/s there. The likely limit is the single
 stream from the worker, whose 256 KiB blocks each cross several threads; it has not been measured on an idle machine.
+
+## Stalled downloads
+
+100 clients that requested a 160 MB Parquet result and never read it ran a coordinator with a 1 GB heap out of memory, and a
+small query timed out. Large downloads now reserve their buffers from a quarter of the heap and otherwise queue; in the same
+test the small query took 0.24 s. A queue alone would let stalled clients block everyone until the idle timeout, so while
+it is not empty, a write that blocks for 15 s ends its download. Behind 10 stalled clients a download finished in 9 s.
+Uploads have the same kind of budget. They reserve three times their size, and decode again under the full limit if that is too little.
 
 ## Truncation
 

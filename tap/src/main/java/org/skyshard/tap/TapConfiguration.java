@@ -38,11 +38,12 @@ public record TapConfiguration(
         boolean allowAnonymous,
         @Nullable Long maxUploadBytes,
         @Nullable Long maxUploadRows,
+        @Nullable Long downloadMemoryBytes,
         @Nullable Integer idleTimeoutSeconds,
         @Nullable Quota quota,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas) {
     public static final TapConfiguration DEFAULT =
-            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, Map.of());
+            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, null, Map.of());
 
     public static TapConfiguration readFile(Path file) {
         try {
@@ -74,6 +75,11 @@ public record TapConfiguration(
 
     public long getUploadRowLimit() {
         return Objects.requireNonNullElse(maxUploadRows, 5_000_000L);
+    }
+
+    public long getDownloadMemoryLimit() {
+        return Objects.requireNonNullElse(
+                downloadMemoryBytes, Runtime.getRuntime().maxMemory() / 4);
     }
 
     /** Applies to an unused connection and to a blocked read or write, not to a request that waits for its query. */

@@ -21,6 +21,7 @@ import org.skyshard.coordinator.CoordinatorNode;
 import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.console.ConsoleRoutes;
 import org.skyshard.tap.format.ResultStreamer;
+import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.RequestSettings;
 import org.skyshard.tap.http.Router;
@@ -90,9 +91,15 @@ public final class TapServer implements AutoCloseable {
         long maxUploadBytes = configuration.getUploadByteLimit();
         ProtocolContext context = new ProtocolContext(
                 addResource(new UploadReader(
-                        backend.getJobService(), uploadDirectory, maxUploadBytes, configuration.getUploadRowLimit())),
-                new ResultSender(addResource(
-                        new ResultStreamer(Math.max(2, Runtime.getRuntime().availableProcessors() / 2)))),
+                        backend.getJobService(),
+                        new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
+                        uploadDirectory,
+                        maxUploadBytes,
+                        configuration.getUploadRowLimit())),
+                new ResultSender(addResource(new ResultStreamer(
+                        Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+                        new BufferBudget(configuration.getDownloadMemoryLimit()),
+                        configuration.getIdleTimeout().dividedBy(40)))),
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));

@@ -7,13 +7,16 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +133,47 @@ class SyncQueryTest extends ServerFixture {
         }
         backend.unblockLatch.countDown();
         assertThat(rows.get()).hasSize(1);
+    }
+
+    @Test
+    void endsAStalledDownloadWhoseMemoryAnotherNeeds() throws Exception {
+        server.close();
+        startServer("download_memory_bytes: 1\nidle_timeout_seconds: 80");
+        FakeResult sample = SampleResults.createRandom(10_000, 1);
+        backend.results.put(
+                "large",
+                new FakeResult(
+                        sample.columns(),
+                        Collections.nCopies(60, sample.batches()).stream()
+                                .flatMap(List::stream)
+                                .toList()));
+        try (TapResult stalled = client.executeQuery(new TapQuery("large", "votable/td"))) {
+            assertThat(client.fetchRows("one")).hasSize(1);
+            try (TapResult queued = client.executeQuery(new TapQuery("large", "fits"))) {
+                assertThat(queued.body().transferTo(OutputStream.nullOutputStream()) % 2880)
+                        .isZero();
+            }
+            assertThatThrownBy(() -> stalled.body().transferTo(OutputStream.nullOutputStream()))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void readsAnUploadThatExpandsBeyondItsEstimate() throws Exception {
+        server.close();
+        startServer("max_upload_bytes: 20000000");
+        Path file = directory.resolve("ids.csv.gz");
+        TapQuery query = new TapQuery("upload", "csv").withUpload("ids", file);
+        writeCompressedIds(file, 500_000);
+        assertThat(client.executeQuery(query).readCsvRows()).hasSize(500_000);
+        writeCompressedIds(file, 3_000_000);
+        assertThatThrownBy(() -> client.executeQuery(query)).hasMessageContaining("limit of 20000000 decoded bytes");
+    }
+
+    private static void writeCompressedIds(Path file, int rowCount) throws IOException {
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(("id\n" + "9007199254740993\n".repeat(rowCount)).getBytes(ISO_8859_1));
+        }
     }
 
     @Test

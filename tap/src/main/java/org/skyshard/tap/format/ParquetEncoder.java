@@ -22,7 +22,12 @@ final class ParquetEncoder implements ResultEncoder {
                 chooseLayout(result));
     }
 
-    /** A download holds about five row groups in memory, and its footer grows with their number: this balances both. */
+    /** Returns the bytes of a download's buffers: the row group's builder, two steps of rows and two of output. */
+    static long estimateMemory(QueryResult result) {
+        return 8L * chooseLayout(result).rowGroupBytes();
+    }
+
+    /** A download's buffers grow with the size of its row groups, and its footer with their number. */
     private static ParquetWriter.Layout chooseLayout(QueryResult result) {
         long estimatedBytes = result.getRowCount() * result.getColumns().size() * Float.BYTES;
         return new ParquetWriter.Layout(

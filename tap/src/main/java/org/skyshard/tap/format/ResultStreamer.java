@@ -3,19 +3,19 @@ package org.skyshard.tap.format;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.http.BufferBudget;
 
 /**
  * Encodes results. A small one is encoded on the calling thread and written once. A large one is encoded on a bounded
@@ -31,6 +31,12 @@ public final class ResultStreamer implements AutoCloseable {
     /** About one row group, so that reading the next one overlaps its encoding. */
     private static final long PARQUET_STEP_VALUE_COUNT = 1 << 20;
 
+    /** Two steps as text, and the rows that are read ahead. */
+    private static final long STEP_BUFFER_BYTES = 12 << 20;
+
+    /** Results of interactive size never queue behind downloads. */
+    private static final long MAX_UNRESERVED_VALUE_COUNT = 512 << 10;
+
     private static final int MIN_WRITE_BYTES = 64 << 10;
 
     /** Receives the bytes, one call at a time but on any thread, and must be done with each buffer when it returns. */
@@ -39,8 +45,13 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     private final ExecutorService encoderPool;
+    private final BufferBudget memory;
+    private final Duration stallTimeout;
 
-    public ResultStreamer(int threadCount) {
+    /** {@code stallTimeout} limits one write of a few megabytes, but only while other downloads wait for memory. */
+    public ResultStreamer(int threadCount, BufferBudget memory, Duration stallTimeout) {
+        this.stallTimeout = stallTimeout;
+        this.memory = memory;
         encoderPool = Executors.newFixedThreadPool(
                 threadCount,
                 Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
@@ -48,23 +59,28 @@ public final class ResultStreamer implements AutoCloseable {
 
     /** Writes the whole result. After a failure there is no last write, and the caller must break the connection. */
     public void streamResult(QueryResult result, ResultFormat format, Output output) throws IOException {
-        OutputBuffer buffer = new OutputBuffer();
-        ResultEncoder encoder = format.createEncoder(result, buffer);
-        try (BatchSource source = result.openRows()) {
-            StepReader reader = new StepReader(
-                    source, result, format == ResultFormat.PARQUET ? PARQUET_STEP_VALUE_COUNT : STEP_VALUE_COUNT);
-            if (result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT) {
-                encodeStep(encoder, reader.readStep());
-            } else {
-                streamSteps(reader, encoder, buffer, output);
+        long valueCount = result.getRowCount() * result.getColumns().size();
+        boolean isParquet = format == ResultFormat.PARQUET;
+        long bufferBytes = isParquet ? ParquetEncoder.estimateMemory(result) : STEP_BUFFER_BYTES;
+        try (BufferBudget.Reservation _ =
+                memory.reserveBytes(valueCount > MAX_UNRESERVED_VALUE_COUNT ? bufferBytes : 0)) {
+            OutputBuffer buffer = new OutputBuffer();
+            ResultEncoder encoder = format.createEncoder(result, buffer);
+            try (BatchSource source = result.openRows()) {
+                StepReader reader =
+                        new StepReader(source, result, isParquet ? PARQUET_STEP_VALUE_COUNT : STEP_VALUE_COUNT);
+                if (valueCount <= MAX_INLINE_VALUE_COUNT) {
+                    encodeStep(encoder, reader.readStep());
+                    output.writeBytes(buffer.asByteBuffer(), true);
+                } else {
+                    streamSteps(reader, encoder, buffer, new BackgroundWriter(output, memory, stallTimeout));
+                }
             }
         }
-        output.writeBytes(buffer.asByteBuffer(), true);
     }
 
-    private void streamSteps(StepReader reader, ResultEncoder encoder, OutputBuffer buffer, Output output)
+    private void streamSteps(StepReader reader, ResultEncoder encoder, OutputBuffer buffer, BackgroundWriter writer)
             throws IOException {
-        BackgroundWriter writer = new BackgroundWriter(output);
         try {
             for (Step step = reader.readStep(); ; ) {
                 Step current = step;
@@ -78,16 +94,18 @@ public final class ResultStreamer implements AutoCloseable {
                     waitForTask(task);
                 }
                 if (current.last()) {
+                    writer.startWrite(buffer, true);
                     writer.waitForWrite();
                     return;
                 } else if (buffer.getSize() >= MIN_WRITE_BYTES) {
-                    writer.startWrite(buffer);
+                    writer.startWrite(buffer, false);
                 }
             }
         } catch (RuntimeException failure) {
-            if (writer.waitForWrite()) {
+            if (writer.hasStarted()) {
                 encoder.encodeFailure(SkyshardException.classify(failure).getMessage());
-                output.writeBytes(buffer.asByteBuffer(), false);
+                writer.startWrite(buffer, false);
+                writer.waitForWrite();
             }
             throw failure;
         }
@@ -102,13 +120,10 @@ public final class ResultStreamer implements AutoCloseable {
         }
     }
 
-    private static void waitForTask(Future<?> task) throws IOException {
+    private static void waitForTask(Future<?> task) {
         try {
             Uninterruptibles.getUninterruptibly(task);
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof IOException cause) {
-                throw cause;
-            }
             throw SkyshardException.classify(e);
         }
     }
@@ -119,37 +134,6 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     private record Step(List<Batch> batches, boolean last) {}
-
-    /** Writes one buffer at a time on a virtual thread. */
-    private static final class BackgroundWriter {
-        private final Output output;
-        private final OutputBuffer pending = new OutputBuffer();
-        private @Nullable FutureTask<?> write;
-
-        BackgroundWriter(Output output) {
-            this.output = output;
-        }
-
-        /** Takes the buffer's contents, once the previous write has ended. */
-        void startWrite(OutputBuffer buffer) throws IOException {
-            waitForWrite();
-            pending.clear();
-            pending.swapContents(buffer);
-            write = new FutureTask<>(() -> {
-                output.writeBytes(pending.asByteBuffer(), false);
-                return null;
-            });
-            Thread.startVirtualThread(write);
-        }
-
-        /** Returns whether anything has been written. */
-        boolean waitForWrite() throws IOException {
-            if (write != null) {
-                waitForTask(write);
-            }
-            return write != null;
-        }
-    }
 
     /** Groups batches into steps, and checks the row count that the headers have announced. */
     private static final class StepReader {

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
@@ -30,6 +32,7 @@ public final class HttpCall {
     private final Request request;
     private final Response response;
     private final RequestSettings settings;
+    private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
     private Map<String, String> pathParameters = Map.of();
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
@@ -209,7 +212,13 @@ public final class HttpCall {
         this.user = user;
     }
 
-    void releaseParts() {
+    /** Holds a reservation until the route handler returns. */
+    public void retainReservation(BufferBudget.Reservation reservation) {
+        reservations.add(reservation);
+    }
+
+    void releaseResources() {
+        reservations.forEach(BufferBudget.Reservation::close);
         if (parameters != null) {
             parameters.releaseParts();
         }

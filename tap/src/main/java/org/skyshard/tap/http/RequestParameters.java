@@ -3,6 +3,7 @@ package org.skyshard.tap.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,6 +75,13 @@ public final class RequestParameters {
     /** Returns the multipart part with exactly this name. It is valid until the route handler returns. */
     public MultiPart.@Nullable Part getPart(String name) {
         return parts == null ? null : parts.getFirst(name);
+    }
+
+    /** Returns the bytes of all multipart parts. */
+    public long getPartBytes() {
+        return parts == null
+                ? 0
+                : Streams.stream(parts).mapToLong(MultiPart.Part::getLength).sum();
     }
 
     void releaseParts() {

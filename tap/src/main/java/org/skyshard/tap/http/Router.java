@@ -67,7 +67,7 @@ public final class Router extends Handler.Abstract {
             abortCause = reportFailure(call, response, failure);
         } finally {
             Thread.interrupted();
-            call.releaseParts();
+            call.releaseResources();
         }
         completionListener.accept(call);
         if (abortCause == null) {

@@ -1,8 +1,10 @@
 package org.skyshard.tap.protocol;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.MultiPart;
+import org.eclipse.jetty.io.Content;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -24,6 +27,7 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
 
 /**
@@ -36,6 +40,7 @@ public final class UploadReader implements AutoCloseable {
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
     private final JobAccess jobs;
+    private final BufferBudget memory;
     private final Path temporaryDirectory;
     private final long maxBytes;
     private final long maxRows;
@@ -46,10 +51,12 @@ public final class UploadReader implements AutoCloseable {
     private final ExecutorService largeFilePool = createPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
-    public UploadReader(JobService jobService, Path temporaryDirectory, long maxBytes, long maxRows) {
+    public UploadReader(
+            JobService jobService, BufferBudget memory, Path temporaryDirectory, long maxBytes, long maxRows) {
         jobs = new JobAccess(jobService);
         this.temporaryDirectory = temporaryDirectory;
-        this.maxBytes = maxBytes;
+        this.memory = memory;
+        this.maxBytes = Math.min(maxBytes, memory.getTotalBytes());
         this.maxRows = maxRows;
     }
 
@@ -63,6 +70,35 @@ public final class UploadReader implements AutoCloseable {
         if (values.isEmpty()) {
             return List.of();
         }
+        // The decoded size is unknown in advance. Reserving the limit for each upload would run them one at a time.
+        long estimatedBytes = Math.min(maxBytes, 3 * call.getParameters().getPartBytes() + (256 << 10));
+        try {
+            return readTables(call, values, estimatedBytes);
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || estimatedBytes == maxBytes) {
+                throw e;
+            }
+            return readTables(call, values, maxBytes);
+        }
+    }
+
+    /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. */
+    private List<AttachedTable> readTables(HttpCall call, List<String> values, long byteLimit) throws IOException {
+        BufferBudget.Reservation reservation = memory.reserveBytes(byteLimit);
+        call.retainReservation(reservation);
+        List<AttachedTable> tables = List.of();
+        try {
+            tables = decodeTables(call, values, byteLimit);
+            return tables;
+        } finally {
+            reservation.shrinkTo(tables.stream()
+                    .flatMap(table -> table.batches().stream())
+                    .mapToLong(Batches::getByteSize)
+                    .sum());
+        }
+    }
+
+    private List<AttachedTable> decodeTables(HttpCall call, List<String> values, long byteLimit) throws IOException {
         List<AttachedTable> tables = new ArrayList<>();
         Set<String> names = new HashSet<>();
         long byteCount = 0;
@@ -78,7 +114,7 @@ public final class UploadReader implements AutoCloseable {
             } else if (!names.add(fields[0].toUpperCase(Locale.ROOT))) {
                 throw createError("two uploads are named " + fields[0]);
             }
-            TableFiles.Table file = readTable(call, fields[0], fields[1], maxBytes - byteCount);
+            TableFiles.Table file = readTable(call, fields[0], fields[1], byteLimit - byteCount);
             byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
             tables.add(AttachedTables.createTable("TAP_UPLOAD." + fields[0], file.columns(), file.batches()));
             rowCount += tables.getLast().schema().rowCount();
@@ -119,7 +155,8 @@ public final class UploadReader implements AutoCloseable {
                 byteCount += Batches.getByteSize(batch);
                 if (byteCount > remainingBytes) {
                     throw new SkyshardException(
-                            ErrorCode.LIMIT_EXCEEDED, "upload " + name + " exceeds max_upload_bytes=" + maxBytes);
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "upload " + name + " exceeds the limit of " + maxBytes + " decoded bytes");
                 }
             }
             return new TableFiles.Table(result.getColumns(), batches);
@@ -129,8 +166,8 @@ public final class UploadReader implements AutoCloseable {
     private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {
         ExecutorService pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
         Path file = Files.createTempFile(temporaryDirectory, "upload", null);
-        try {
-            part.writeTo(file);
+        try (InputStream content = Content.Source.asInputStream(part.createContentSource())) {
+            Files.copy(content, file, StandardCopyOption.REPLACE_EXISTING);
             return pool.submit(() -> TableFiles.readTable(file, "upload " + name, remainingBytes))
                     .get();
         } catch (InterruptedException | ExecutionException e) {

@@ -122,7 +122,7 @@ function createScanLayer() {
   return {
     getColor: chunkId => (completed.has(chunkId) ? density.getColor(chunkId).map(channel => channel + 24) : COLORS.pending),
     legend: [createSwatch(...DENSITY_COLORS), `${completed.size} scanned`, createSwatch(COLORS.pending), "pending or pruned"],
-    detail: progress ? `The current stage of job ${scannedJob?.id}` : "None of your jobs is scanning this release",
+    detail: progress ? "The current stage of your newest executing job" : "None of your jobs is scanning this release",
   };
 }
 

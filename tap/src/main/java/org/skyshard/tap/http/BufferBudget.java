@@ -1,0 +1,58 @@
+package org.skyshard.tap.http;
+
+import java.util.concurrent.Semaphore;
+import org.skyshard.common.SkyshardException;
+
+/** Bounds the heap that large transfers hold. Further transfers queue in order of arrival. Thread-safe. */
+public final class BufferBudget {
+    private final int totalMebibytes;
+    private final Semaphore freeMebibytes;
+
+    public BufferBudget(long totalBytes) {
+        totalMebibytes = Math.clamp(totalBytes >> 20, 1, Integer.MAX_VALUE);
+        freeMebibytes = new Semaphore(totalMebibytes, true);
+    }
+
+    public long getTotalBytes() {
+        return (long) totalMebibytes << 20;
+    }
+
+    /** Blocks until the memory is free. A request below 1 MiB never queues, and one beyond the total runs alone. */
+    public Reservation reserveBytes(long byteCount) {
+        int mebibytes = Math.clamp(byteCount >> 20, 0, totalMebibytes);
+        try {
+            if (mebibytes > 0) {
+                freeMebibytes.acquire(mebibytes);
+            }
+        } catch (InterruptedException e) {
+            throw SkyshardException.classify(e);
+        }
+        return new Reservation(mebibytes);
+    }
+
+    public boolean hasQueuedRequests() {
+        return freeMebibytes.hasQueuedThreads();
+    }
+
+    /** Reserved memory, for one thread. */
+    public final class Reservation implements AutoCloseable {
+        private int mebibytes;
+
+        private Reservation(int mebibytes) {
+            this.mebibytes = mebibytes;
+        }
+
+        public void shrinkTo(long byteCount) {
+            int released = mebibytes - Math.clamp(byteCount >> 20, 0, mebibytes);
+            if (released > 0) {
+                mebibytes -= released;
+                freeMebibytes.release(released);
+            }
+        }
+
+        @Override
+        public void close() {
+            shrinkTo(0);
+        }
+    }
+}
