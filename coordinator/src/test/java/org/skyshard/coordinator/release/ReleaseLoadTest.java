@@ -14,8 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -264,6 +267,27 @@ class ReleaseLoadTest {
         assertThat(cluster.getReleases().dropRelease("reloaded")).isTrue();
         cluster.getReleases().startLoad(request);
         assertThat(cluster.readRelease("reloaded").readRows("t")).isEmpty();
+    }
+
+    @Test
+    void stopsWhenOneUnitCrashesWorkerAfterWorkerAndResumesLater() throws IOException {
+        Map<String, CompletableFuture<Void>> crashes = new ConcurrentHashMap<>();
+        cluster.setUnitListener((worker, phase) -> {
+            if (phase == Phase.WRITE_REPLICATED) {
+                crashes.put(worker, CompletableFuture.runAsync(() -> cluster.stopWorker(worker)));
+                throw new IllegalStateException("injected crash");
+            }
+        });
+        LoadRequest request = catalog.createRequest("crashing");
+        cluster.getReleases().startLoad(request);
+        LoadStatus status = cluster.waitForLoad("crashing");
+        removeListener();
+        crashes.values().forEach(CompletableFuture::join);
+        crashes.keySet().forEach(cluster::startWorker);
+        assertThat(status.message())
+                .contains("workers failed in 3 attempts without progress", "repeat the command to resume");
+        cluster.getReleases().startLoad(request);
+        assertEqualsReference("crashing");
     }
 
     @Test
