@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The candidate pairs of every row of one left batch, found once for all the joins that consume the batch. */
 final class BatchCandidates {
-    private static final int MAXIMUM_PAIR_COUNT = 1 << 16;
+    private static final int MAXIMUM_PAIRS_PER_ROW = 16;
 
     private final GridSearch search = new GridSearch();
     final Candidates right = search.candidates;
@@ -33,7 +33,7 @@ final class BatchCandidates {
         for (int row = 0; row < rowCount; row++) {
             int start = right.count;
             index.addCandidates(grid, ra[row], dec[row], searchRadius, search);
-            if (right.count > MAXIMUM_PAIR_COUNT) {
+            if (right.count > (long) MAXIMUM_PAIRS_PER_ROW * rowCount) {
                 overflowed = true;
                 return false;
             }

@@ -22,10 +22,12 @@ import org.skyshard.testing.ProcessCluster;
 /** A cluster of real processes that is loaded with {@code skyshard release load} and queried through TAP. */
 final class ClusterEngine implements FuzzEngine {
     private static final int RESTART_INTERVAL_SECONDS = 3;
+    private static final int BURST_SIZE = 20;
 
     private final Path directory;
     private final ProcessCluster cluster;
     private final TapClient client;
+    private final BurstGate gate;
     private final CountDownLatch closing = new CountDownLatch(1);
     private final FutureTask<Integer> restarts = new FutureTask<>(this::restartWorkersInTurn);
     private boolean restarting;
@@ -34,11 +36,14 @@ final class ClusterEngine implements FuzzEngine {
     /** A cluster for a long run uses the optimizing compiler, which a short one cannot amortize. */
     ClusterEngine(Path directory, ClusterShape shape, boolean longRunning) throws IOException {
         this.directory = directory;
+        gate = new BurstGate(shape.scanBytesPerSecond() > 0 ? BURST_SIZE : 1);
         Map<String, String> settings = Map.of(
                 "planner.exchange_bytes",
                 String.valueOf(shape.exchangeBytes()),
                 "query.scan_memory",
-                String.valueOf(shape.scanMemoryBytes()));
+                String.valueOf(shape.scanMemoryBytes()),
+                "scan.bytes_per_second",
+                String.valueOf(shape.scanBytesPerSecond()));
         cluster = new ProcessCluster(
                 directory.resolve("cluster"),
                 new ClusterLayout(
@@ -107,12 +112,18 @@ final class ClusterEngine implements FuzzEngine {
                 .getSuccessfulOutput();
     }
 
+    @Override
+    public int getClientCount(int threadCount) {
+        return BURST_SIZE + 2 * threadCount;
+    }
+
     ProcessCluster getCluster() {
         return cluster;
     }
 
     @Override
     public List<? extends List<?>> executeQuery(String sql) {
+        gate.awaitGroup();
         String uploadSql = FuzzCatalog.referToUploadedTargets(sql);
         if (uploadSql.equals(sql) || sql.hashCode() % 2 == 0) {
             return client.fetchRows(sql);
@@ -125,6 +136,7 @@ final class ClusterEngine implements FuzzEngine {
     @Override
     public void close() {
         closing.countDown();
+
         try (cluster;
                 client) {
             if (restarting) {

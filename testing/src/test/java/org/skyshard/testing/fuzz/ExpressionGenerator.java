@@ -210,8 +210,15 @@ final class ExpressionGenerator {
                         : left;
             case 6 ->
                 new Term(Kind.DOUBLE, choices.pickText("ABS(", "(- ") + left + ")", left.magnitude(), left.exact());
+            // Databases disagree on whether a cast to a key's own type is another grouping key.
             case 7 ->
-                new Term(Kind.DOUBLE, "CAST(" + right + " AS DOUBLE PRECISION)", right.magnitude(), right.exact());
+                right.kind() == Kind.DOUBLE
+                        ? right
+                        : new Term(
+                                Kind.DOUBLE,
+                                "CAST(" + right + " AS DOUBLE PRECISION)",
+                                right.magnitude(),
+                                right.exact());
             default ->
                 left.exact() || left.magnitude() < 1e6
                         ? new Term(

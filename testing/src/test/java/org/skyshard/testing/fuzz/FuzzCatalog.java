@@ -63,6 +63,7 @@ public final class FuzzCatalog {
 
     private final Random random;
     private final double overlapArcsec;
+    private final DataType objectIdType;
     private final Map<String, ColumnDefinition> definitions = new HashMap<>();
     private final List<Table> tables = new ArrayList<>();
     private final Map<String, List<Object>> valuesByColumn = new HashMap<>();
@@ -71,6 +72,7 @@ public final class FuzzCatalog {
     public FuzzCatalog(long seed, int objectCount) {
         random = new Random(new SplittableRandom(seed).nextLong());
         overlapArcsec = List.of(5.0, 60.0, 60.0, 600.0).get(random.nextInt(4));
+        objectIdType = seed % 7 == 2 ? DataType.VARCHAR : seed % 7 == 5 ? DataType.INTEGER : DataType.BIGINT;
         defineColumns();
         valuesByColumn.put(RANK_DOMAIN, List.of(1, 2, 3));
         Table objects = addTable(
@@ -78,7 +80,7 @@ public final class FuzzCatalog {
                 TableKind.PARTITIONED,
                 "object_id ra dec healpix flux flux_err color ratio radius object_class name flags is_primary detector tract created",
                 objectCount,
-                _ -> createRow("object_id", createId(), createPosition()));
+                _ -> createRow("object_id", convertObjectId(createId()), createPosition()));
         addTable(
                 "detection",
                 TableKind.CHILD,
@@ -146,9 +148,10 @@ public final class FuzzCatalog {
     }
 
     private void defineColumns() {
-        for (String name : List.of("object_id", "detection_id", "source_id", "spectrum_id", "target_id", "healpix")) {
+        for (String name : List.of("detection_id", "source_id", "spectrum_id", "target_id", "healpix")) {
             define(name, DataType.BIGINT, 0, () -> null);
         }
+        define("object_id", objectIdType, 0, () -> null);
         define("ra", DataType.DOUBLE, 0, () -> null);
         define("dec", DataType.DOUBLE, 0, () -> null);
         define(
@@ -272,10 +275,18 @@ public final class FuzzCatalog {
                 "object_id",
                 switch (random.nextInt(25)) {
                     case 0 -> null;
-                    case 1 -> (1L << 53) + random.nextInt(12);
+                    case 1 -> convertObjectId((1L << 53) - 1 - random.nextInt(12));
                     default -> parent.getFirst();
                 });
         return row;
+    }
+
+    private Object convertObjectId(long id) {
+        return switch (objectIdType) {
+            case VARCHAR -> "J" + (int) id;
+            case INTEGER -> (int) id;
+            default -> id;
+        };
     }
 
     /** Consecutive IDs are equal as doubles. */

@@ -7,6 +7,11 @@ public interface FuzzEngine extends AutoCloseable {
     /** Returns Java values or CSV text, and throws if the query fails. */
     List<? extends List<?>> executeQuery(String sql);
 
+    /** Returns how many queries to keep in progress, given the threads that the reference database uses. */
+    default int getClientCount(int threadCount) {
+        return threadCount;
+    }
+
     @Override
     default void close() {}
 

@@ -18,11 +18,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
 final class Fuzzer {
-    private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150);
+    private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150, 500, 20_000, 150);
     private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
     private static final int MAXIMUM_ROW_COUNT = 100_000;
@@ -57,6 +58,7 @@ final class Fuzzer {
     private final FuzzOptions options;
     private final FuzzEngine.Factory engineFactory;
     private final PrintStream log;
+    private final Semaphore referencePermits;
     private final Map<Outcome, Integer> counts = new ConcurrentSkipListMap<>();
     private final Map<String, Integer> signatureCounts = new ConcurrentSkipListMap<>();
 
@@ -64,6 +66,7 @@ final class Fuzzer {
         this.options = options;
         this.engineFactory = engineFactory;
         this.log = log;
+        referencePermits = new Semaphore(options.threadCount());
     }
 
     /** Runs all rounds, and fails on a wrong answer, a refusal, or too few answers that the reference could check. */
@@ -107,7 +110,8 @@ final class Fuzzer {
         }
 
         void runQueries() throws InterruptedException, ExecutionException {
-            try (ExecutorService executor = Executors.newFixedThreadPool(options.threadCount())) {
+            try (ExecutorService executor =
+                    Executors.newFixedThreadPool(engine.getClientCount(options.threadCount()))) {
                 List<Callable<Object>> tasks = IntStream.range(0, options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
@@ -137,11 +141,19 @@ final class Fuzzer {
             }
         }
 
+        private List<List<Object>> fetchRows(ReferenceDatabase database, GeneratedQuery query, int limit)
+                throws SQLException {
+            referencePermits.acquireUninterruptibly();
+            try {
+                return database.executeQuery(query.referenceSql() + " LIMIT " + limit);
+            } finally {
+                referencePermits.release();
+            }
+        }
+
         private boolean isAnswerEmpty(int index) {
             try {
-                return reference
-                        .executeQuery(generateQuery(index, Set.of(), new ArrayList<>())
-                                        .referenceSql() + " LIMIT 1")
+                return fetchRows(reference, generateQuery(index, Set.of(), new ArrayList<>()), 1)
                         .isEmpty();
             } catch (SQLException _) {
                 return true;
@@ -220,9 +232,9 @@ final class Fuzzer {
             }
         }
 
-        private static List<List<Object>> executeReference(ReferenceDatabase database, GeneratedQuery query)
+        private List<List<Object>> executeReference(ReferenceDatabase database, GeneratedQuery query)
                 throws SQLException {
-            List<List<Object>> rows = database.executeQuery(query.referenceSql() + " LIMIT " + (MAXIMUM_ROW_COUNT + 1));
+            List<List<Object>> rows = fetchRows(database, query, MAXIMUM_ROW_COUNT + 1);
             if (rows.size() > MAXIMUM_ROW_COUNT) {
                 throw new SQLException("the result has more than " + MAXIMUM_ROW_COUNT + " rows");
             }

@@ -21,7 +21,7 @@ class KnownFaultsTest {
     @BeforeAll
     static void startCluster() throws Exception {
         reference = ReferenceDatabase.openDuckDb(CATALOG, true);
-        engine = new ClusterEngine(directory, new ClusterShape(3, 0, 8000, 200_000_000, false), false);
+        engine = new ClusterEngine(directory, new ClusterShape(3, 0, 8000, 200_000_000, false, 0), false);
     }
 
     @AfterAll

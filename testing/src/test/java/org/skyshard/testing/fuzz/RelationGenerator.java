@@ -16,7 +16,7 @@ import org.skyshard.testing.fuzz.Term.Kind;
 
 /** Generates FROM clauses: tables, derived tables, VALUES and joins. */
 final class RelationGenerator {
-    private static final double MAXIMUM_ROW_COUNT = 40_000;
+    private static final double MAXIMUM_ROW_COUNT = 65_000;
     private static final double MAXIMUM_COMPARED_PAIR_COUNT = 4e6;
     /** Approximate counts of distinct values; a join on any other domain has about one match for each row. */
     private static final Map<String, Integer> CARDINALITIES = Map.of(
@@ -138,8 +138,10 @@ final class RelationGenerator {
             List<Term> pair = choices.pickElement(pairs);
             double cardinality = CARDINALITIES.getOrDefault(
                     pair.getFirst().domain(), (int) Math.clamp(Math.max(left.rowCount(), right.rowCount()), 1, 100));
-            condition = new JoinCondition(
-                    pair.get(0) + (choices.pickChance(8) ? " IS NOT DISTINCT FROM " : " = ") + pair.get(1),
+            // A join on one side's unique key gives at most the other side's rows.
+cardinality = Math.max(cardinality, left.uniqueKey().equals(pair.subList(0, 1)) ? left.rowCount() : 0);
+cardinality = Math.max(cardinality, right.uniqueKey().equals(pair.subList(1, 2)) ? right.rowCount() : 0);
+condition = new JoinCondition(pair.get(0) + (choices.pickChance(8) ? " IS NOT DISTINCT FROM " : " = ") + pair.get(1),
                     pairCount / cardinality);
         } else {
             condition = new JoinCondition(generatePlainPredicate(choices, both), pairCount);
