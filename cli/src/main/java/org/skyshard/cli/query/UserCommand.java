@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -51,7 +52,7 @@ public final class UserCommand implements Callable<Integer> {
     private static String readPassword() throws IOException {
         String password;
         if (StatusLine.isTerminal()) {
-            char[] characters = System.console().readPassword("Password: ");
+            char[] characters = Objects.requireNonNull(System.console()).readPassword("Password: ");
             password = characters == null ? null : new String(characters);
         } else {
             password = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
