@@ -43,7 +43,7 @@ the quiet run, 10 GB/s with its checksum. Direct I/O stays as a switch for data 
 200 reads per second on each of two workers, 80 scans of a 0.89 GB release took 11.5, 12.1 and (with cold JVMs) 18.6 s,
 against 8.9 s for reading it once.
 
-Two faults of the first mapped reader, both found by reading how the JVM handles mappings:
+The first mapped reader had two faults:
 - It prefetched with `MemorySegment.load`, which waits for the disk in page faults, and no safepoint can start meanwhile.
   It now asks whether the range is resident, and otherwise reads it with system calls.
 - It caught `InternalError` around the copy, to report a truncated file. A test program showed that compiled code raises the

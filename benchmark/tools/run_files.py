@@ -40,6 +40,8 @@ def find_catalog(directories: Sequence[Path]) -> Catalog:
 
 
 def read_records(path: Path) -> list[Record]:
+    if not path.is_file():
+        sys.exit(f"{path} does not exist; {path.parent} is not the output of a finished benchmark run")
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 

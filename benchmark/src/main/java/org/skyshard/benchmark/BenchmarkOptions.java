@@ -16,6 +16,7 @@ import org.skyshard.common.SkyshardException;
  * @param concurrency the scans in flight
  * @param classes the scan and interactive classes to run; a kind with none listed runs all of its classes
  * @param rate interactive queries per second
+ * @param maximumRadius of an interactive query's region, in degrees
  * @param minimumDuration interactive traffic continues until this has passed and the scans have ended
  * @param warmupScanCount scans with other constants that run, with interactive traffic, before the measurement
  * @param outputDirectory receives the queries, results and report
@@ -27,6 +28,7 @@ public record BenchmarkOptions(
         Set<String> classes,
         TemplateSet templates,
         double rate,
+        double maximumRadius,
         Duration minimumDuration,
         int warmupScanCount,
         SoloRuns soloRuns,
@@ -59,6 +61,9 @@ public record BenchmarkOptions(
                     known.contains(name), "unknown class " + name + "; the classes are " + String.join(", ", known));
         }
         checkOption(scanCount >= 0 && warmupScanCount >= 0, "a scan count is negative");
+        checkOption(
+                maximumRadius >= 0.001 && maximumRadius <= 0.5,
+                "the maximum radius is not between 3.6 and 1800 arcsec");
         checkOption(concurrency >= 1, "concurrency=" + concurrency + " is below 1");
         checkOption(rate >= 0 && rate <= 1e6, "rate=" + rate + " is not between 0 and 1000000");
         checkOption(

@@ -15,17 +15,20 @@ import org.skyshard.common.sky.DegreeMath;
 
 /** Draws interactive queries in the proportions of their groups. For one thread. */
 final class InteractiveGenerator {
-    private static final double MIN_RADIUS = 5.0 / 3600;
-    private static final double MAX_RADIUS = 0.1;
+    /** The largest radius over the smallest. Radii are log-uniform. */
+    private static final double RADIUS_RATIO = 72;
+
     private static final int MAX_LIST_LENGTH = 50;
     private static final int DECIMAL_COUNT = 7;
 
     private final ObjectSample sample;
+    private final double maximumRadius;
     private final Random random;
     /** Each group's templates, as often as its weight. */
     private final List<List<QueryTemplate>> choices = new ArrayList<>();
 
-    InteractiveGenerator(List<QueryGroup> groups, ObjectSample sample, long seed) {
+    InteractiveGenerator(List<QueryGroup> groups, ObjectSample sample, double maximumRadius, long seed) {
+        this.maximumRadius = maximumRadius;
         this.sample = sample;
         random = new Random(seed);
         for (QueryGroup group : groups) {
@@ -56,7 +59,7 @@ final class InteractiveGenerator {
     }
 
     private Cone drawRegion(SampledObject center, Map<String, String> variables) {
-        double radius = MIN_RADIUS * Math.pow(MAX_RADIUS / MIN_RADIUS, random.nextDouble());
+        double radius = maximumRadius / Math.pow(RADIUS_RATIO, random.nextDouble());
         Map.of(
                         "ra",
                         center.ra(),

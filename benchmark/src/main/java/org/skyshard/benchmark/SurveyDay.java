@@ -129,7 +129,11 @@ public final class SurveyDay {
                 ? null
                 : new InteractiveLoad(
                         coordinators,
-                        new InteractiveGenerator(options.selectGroups(QueryGroup.getInteractiveGroups()), sample, seed),
+                        new InteractiveGenerator(
+                                options.selectGroups(QueryGroup.getInteractiveGroups()),
+                                sample,
+                                options.maximumRadius(),
+                                seed),
                         options.rate(),
                         problems);
         long startNanos = System.nanoTime();

@@ -47,7 +47,7 @@ class WorkloadTest {
         ObjectSample sample = new ObjectSample(IntStream.range(0, 10_000)
                 .mapToObj(rank -> new SampledObject(rank, 0, 90, 1))
                 .toList());
-        InteractiveGenerator generator = new InteractiveGenerator(QueryGroup.getInteractiveGroups(), sample, 1);
+        InteractiveGenerator generator = new InteractiveGenerator(QueryGroup.getInteractiveGroups(), sample, 0.1, 1);
         List<InteractiveQuery> queries =
                 Stream.generate(generator::generateQuery).limit(10_000).toList();
         assertThat(queries).noneMatch(query -> query.sql().contains("$"));

@@ -56,6 +56,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Interactive queries per second; default: 500.")
     private @Nullable Double rate;
 
+    @Option(names = "--max-radius", paramLabel = "ARCSEC", description = "Of interactive regions; default: 360.")
+    private double maximumRadiusArcsec = 360;
+
     @Option(
             names = "--classes",
             paramLabel = "CLASS",
@@ -124,6 +127,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 Set.copyOf(classes),
                 parseChoice("--templates", templates, TemplateSet.values()),
                 Objects.requireNonNullElse(rate, shortRun ? 100.0 : 500.0),
+                maximumRadiusArcsec / 3600,
                 Duration.ofSeconds(Objects.requireNonNullElse(durationSeconds, lookupsOnly ? 30 : 0)),
                 warmupScanCount,
                 parseChoice("--alone", soloRuns, SoloRuns.values()),
