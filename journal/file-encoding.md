@@ -57,9 +57,10 @@ The first mapped reader had two faults:
 | `long[]` dictionaries; the Vector API's gather | none: 0.41-0.71 and 0.67-0.76 ns against 0.45-0.60 in isolation; not adopted |
 | The writer abandons a dictionary if its first 4,096 entries have under 64 repeats | 88 to 68 ns per row |
 | The writer finds NaN by subtraction instead of a branch | 3.55, 3.58, 4.49 to 3.49, 2.66, 2.60 ns per value at 10% NULLs |
+| Pooling readers' buffers across slices | not built: allocating them is 0.4% of a worker's CPU samples |
 | One pair of intermediate buffers for each thread; adjacent columns in one read | not measured alone |
 
-Storage is 6% of a worker's CPU samples with 80 scans sharing passes, and 22% with one scan at a time (15 million rows), so
+Storage is 6-9% of a worker's CPU samples with 80 scans sharing passes, and 22% with one scan at a time (15 million rows), so
 we stopped here.
 
 ## Lookups
