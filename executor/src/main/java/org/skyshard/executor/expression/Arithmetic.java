@@ -1,6 +1,7 @@
 package org.skyshard.executor.expression;
 
 import org.skyshard.common.DataType;
+import org.skyshard.executor.kernel.BinKernel;
 import org.skyshard.executor.kernel.DoubleKernels;
 import org.skyshard.executor.kernel.IntegerKernels;
 import org.skyshard.executor.kernel.Operation;
@@ -34,6 +35,14 @@ final class Arithmetic {
             Node digitCount = operands.length > 1 ? right : graph.getConstant(DataType.BIGINT, 0L);
             return graph.applyOperation(
                     function, RoundingKernels.create(function, digitCount instanceof ConstantNode), left, digitCount);
+        }
+        if (function == Function.FLOOR
+                && left.signature instanceof WithConstant(Function scaling, double constant)
+                && (scaling == Function.MULTIPLY || scaling == Function.DIVIDE)) {
+            Node source = Conversions.removeWidening(left.arguments[0]);
+            BinKernel kernel = new BinKernel(scaling == Function.DIVIDE, constant);
+            return graph.applyOperation(
+                    kernel, kernel.toOperation(), source.type == DataType.REAL ? source : left.arguments[0]);
         }
         if (function == Function.DEGREES || function == Function.RADIANS) {
             double factor = function == Function.DEGREES ? DEGREES_PER_RADIAN : RADIANS_PER_DEGREE;

@@ -32,6 +32,9 @@ public final class ExpressionGraph {
     /** The selection of the view that is being consumed. */
     final RowSelection viewRows = new RowSelection();
 
+    /** By the node that looks the rows up. */
+    final Map<Node, RowTests> rowTests = new HashMap<>();
+
     private final Map<NodeKey, Node> nodes = new HashMap<>();
     private final Map<Object, Object> sharedValues = new HashMap<>();
     private final List<VectorBuffer> scratchBuffers = new ArrayList<>();

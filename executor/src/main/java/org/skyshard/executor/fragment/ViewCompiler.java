@@ -14,6 +14,7 @@ import org.skyshard.executor.expression.ExpressionCompiler;
 import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.Node;
 import org.skyshard.executor.expression.ParentMapping;
+import org.skyshard.executor.expression.RowTests;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
@@ -147,9 +148,9 @@ final class ViewCompiler {
                     output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
             columns.add(graph.applyOperation(column, new Operation(kernel, type, Operation.SCALAR_NANOS), rows));
         }
-        Operation rowTest = dimension.rowTest();
-        if (rowTest != null) {
-            matchConjuncts.add(graph.applyOperation(rowTest, rowTest, rows));
+        long[] selectedRows = dimension.selectedRows();
+        if (selectedRows != null) {
+            matchConjuncts.add(RowTests.createCondition(rows, selectedRows));
             return compileNode(right, columns, new ArrayList<>());
         }
         Node noRow = graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW);

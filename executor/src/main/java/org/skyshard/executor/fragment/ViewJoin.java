@@ -31,11 +31,8 @@ sealed interface ViewJoin {
      *
      * @param rowLookup maps a key to its row
      * @param columns all rows of each column of the right input's scan
-     * @param rowTest if present, tests whether a row number is one that the right input selects
+     * @param selectedRows if present, has bit i + 1 set if the right input selects row i
      */
-    record Dimension(
-            int keyIndex,
-            Operation rowLookup,
-            List<ColumnVector> columns,
-            @Nullable Operation rowTest) implements ViewJoin {}
+    record Dimension(int keyIndex, Operation rowLookup, List<ColumnVector> columns, long @Nullable [] selectedRows)
+            implements ViewJoin {}
 }

@@ -17,7 +17,6 @@ import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
-import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
@@ -143,15 +142,15 @@ final class ViewPlan {
         for (int column = 0; column < types.size(); column++) {
             columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
         }
-        Operation rowTest = readsFewRows ? null : createRowTest(node.getInputs(1), columns, data.getRowCount());
-        return new ViewJoin.Dimension(key, rowLookup.get(), columns, rowTest);
+        long[] selectedRows = readsFewRows ? null : findSelectedRows(node.getInputs(1), columns, data.getRowCount());
+        return new ViewJoin.Dimension(key, rowLookup.get(), columns, selectedRows);
     }
 
     /**
      * Evaluates the right input's condition on the whole table, so that a left row looks up one bit instead of each column
      * of the condition. Returns null if there is no condition, or if it fails at some row, which the join may never reach.
      */
-    private @Nullable Operation createRowTest(PlanNode view, List<ColumnVector> columns, int rowCount) {
+    private long @Nullable [] findSelectedRows(PlanNode view, List<ColumnVector> columns, int rowCount) {
         ExpressionGraph graph = new ExpressionGraph(new BufferPool());
         RowView rows = new ViewCompiler(this, graph, null).compileView(view);
         if (rows.selectsAllRows()) {
@@ -170,7 +169,7 @@ final class ViewPlan {
         } catch (SkyshardException _) {
             return null;
         }
-        return PredicateKernels.createBitLookup(bits);
+        return bits;
     }
 
     /** Returns the column of the view's source that a column of the view always equals, or NO_COLUMN. */

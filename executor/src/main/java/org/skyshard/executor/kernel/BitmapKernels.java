@@ -7,7 +7,10 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** SIMD loops that test each of {@code rowCount} values and overwrite a bitmap with the outcomes. NaN passes no test. */
+/**
+ * SIMD loops that test each of {@code rowCount} values and overwrite a bitmap with the outcomes. NaN passes no test. Each
+ * vector's outcomes are shifted into the word from the top; storing the word every time is faster than a nested loop.
+ */
 final class BitmapKernels {
     private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
@@ -65,18 +68,15 @@ final class BitmapKernels {
     /** Tests {@code (value & mask) - minimum <= width}, without sign. */
     static void testRange(int[] values, int mask, int minimum, int width, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                int row = (word << 6) + lane;
-                bits |= IntVector.fromArray(INTS, values, row)
-                                .and(mask)
-                                .sub(minimum)
-                                .compare(VectorOperators.ULE, width)
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += INTS.length()) {
+            long lanes = IntVector.fromArray(INTS, values, row)
+                    .and(mask)
+                    .sub(minimum)
+                    .compare(VectorOperators.ULE, width)
+                    .toLong();
+            word = word >>> INTS.length() | lanes << -INTS.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -90,17 +90,14 @@ final class BitmapKernels {
     /** Tests {@code value - minimum <= width}, without sign. */
     static void testRange(long[] values, long minimum, long width, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                int row = (word << 6) + lane;
-                bits |= LongVector.fromArray(LONGS, values, row)
-                                .sub(minimum)
-                                .compare(VectorOperators.ULE, width)
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += LONGS.length()) {
+            long lanes = LongVector.fromArray(LONGS, values, row)
+                    .sub(minimum)
+                    .compare(VectorOperators.ULE, width)
+                    .toLong();
+            word = word >>> LONGS.length() | lanes << -LONGS.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -113,16 +110,13 @@ final class BitmapKernels {
 
     static void testLess(double[] left, double[] right, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
-                int row = (word << 6) + lane;
-                bits |= DoubleVector.fromArray(DOUBLES, left, row)
-                                .compare(VectorOperators.LT, DoubleVector.fromArray(DOUBLES, right, row))
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += DOUBLES.length()) {
+            long lanes = DoubleVector.fromArray(DOUBLES, left, row)
+                    .compare(VectorOperators.LT, DoubleVector.fromArray(DOUBLES, right, row))
+                    .toLong();
+            word = word >>> DOUBLES.length() | lanes << -DOUBLES.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -135,16 +129,13 @@ final class BitmapKernels {
 
     static void testLessOrEqual(double[] left, double[] right, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
-                int row = (word << 6) + lane;
-                bits |= DoubleVector.fromArray(DOUBLES, left, row)
-                                .compare(VectorOperators.LE, DoubleVector.fromArray(DOUBLES, right, row))
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += DOUBLES.length()) {
+            long lanes = DoubleVector.fromArray(DOUBLES, left, row)
+                    .compare(VectorOperators.LE, DoubleVector.fromArray(DOUBLES, right, row))
+                    .toLong();
+            word = word >>> DOUBLES.length() | lanes << -DOUBLES.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -157,16 +148,13 @@ final class BitmapKernels {
 
     static void testLess(long[] left, long[] right, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                int row = (word << 6) + lane;
-                bits |= LongVector.fromArray(LONGS, left, row)
-                                .compare(VectorOperators.LT, LongVector.fromArray(LONGS, right, row))
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += LONGS.length()) {
+            long lanes = LongVector.fromArray(LONGS, left, row)
+                    .compare(VectorOperators.LT, LongVector.fromArray(LONGS, right, row))
+                    .toLong();
+            word = word >>> LONGS.length() | lanes << -LONGS.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -180,18 +168,15 @@ final class BitmapKernels {
     /** Tests bit {@code code + 1} of {@code table}. */
     static void lookUpSmallTable(int table, int[] codes, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                int row = (word << 6) + lane;
-                bits |= IntVector.broadcast(INTS, Integer.rotateRight(table, 1))
-                                .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, codes, row))
-                                .and(1)
-                                .compare(VectorOperators.NE, 0)
-                                .toLong()
-                        << lane;
-            }
-            bitmap[word] = bits;
+        long word = 0;
+        for (int row = 0; row < wordCount << 6; row += INTS.length()) {
+            long lanes = IntVector.broadcast(INTS, Integer.rotateRight(table, 1))
+                    .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, codes, row))
+                    .and(1)
+                    .compare(VectorOperators.NE, 0)
+                    .toLong();
+            word = word >>> INTS.length() | lanes << -INTS.length();
+            bitmap[row >>> 6] = word;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;

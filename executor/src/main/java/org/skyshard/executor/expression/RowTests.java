@@ -1,0 +1,73 @@
+package org.skyshard.executor.expression;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.kernel.Kernel;
+import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.PredicateKernels;
+import org.skyshard.executor.kernel.VectorBuffer;
+
+/**
+ * Tests whether a looked-up row of a replicated table is in a query's set of rows. The sets of up to 32 queries are
+ * transposed into one integer for each row, so that one random access serves them all.
+ */
+public final class RowTests implements Kernel {
+    /** The integers of a larger table would miss the cache, where its bitmaps do not. */
+    private static final int MAXIMUM_PACKED_WORD_COUNT = 1 << 11;
+
+    private final List<long[]> rowSets = new ArrayList<>();
+    private int @Nullable [] packedSets;
+
+    private RowTests() {}
+
+    /**
+     * Returns the condition that bit {@code row + 1} of {@code rowSet} is set.
+     *
+     * @param row an INTEGER from -1 that is never NULL; all its sets have the same length
+     */
+    public static Node createCondition(Node row, long[] rowSet) {
+        ExpressionGraph graph = row.graph;
+        RowTests tests = graph.rowTests.computeIfAbsent(row, _ -> new RowTests());
+        if (row instanceof ConstantNode
+                || rowSet.length > MAXIMUM_PACKED_WORD_COUNT
+                || tests.rowSets.size() == Integer.SIZE) {
+            return graph.applyOperation(rowSet, PredicateKernels.createBitLookup(rowSet), row);
+        }
+        int bit = 1 << tests.rowSets.size();
+        tests.rowSets.add(rowSet);
+        Node bits =
+                graph.applyOperation(tests, new Operation(tests, DataType.INTEGER, Operation.SCALAR_NANOS / 2), row);
+        return graph.applyOperation(rowSet, PredicateKernels.createIntegerRange(bit, bit, bit), bits);
+    }
+
+    @Override
+    public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        if (packedSets == null) {
+            packedSets = transposeSets();
+        }
+        int[] table = packedSets;
+        int[] rows = ((IntColumn) arguments[0]).values();
+        int[] results = output.getInts(rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            results[index] = table[rows[index] + 1];
+        }
+        return new IntColumn(results, null);
+    }
+
+    private int[] transposeSets() {
+        int[] table = new int[rowSets.getFirst().length * Long.SIZE];
+        for (int set = 0; set < rowSets.size(); set++) {
+            long[] words = rowSets.get(set);
+            for (int word = 0; word < words.length; word++) {
+                for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                    table[(word << 6) + Long.numberOfTrailingZeros(bits)] |= 1 << set;
+                }
+            }
+        }
+        return table;
+    }
+}
