@@ -15,6 +15,7 @@ import org.skyshard.common.SkyshardException;
  * @param scanCount the length of the scan list before {@code classes} filters it; 0 for interactive traffic only
  * @param concurrency the scans in flight
  * @param classes the scan and interactive classes to run; a kind with none listed runs all of its classes
+ * @param extractions whether the mix has its large extractions; without them, the other scans keep their proportions
  * @param rate interactive queries per second
  * @param maximumRadius of an interactive query's region, in degrees
  * @param minimumDuration interactive traffic continues until this has passed and the scans have ended
@@ -27,6 +28,7 @@ public record BenchmarkOptions(
         int concurrency,
         Set<String> classes,
         TemplateSet templates,
+        boolean extractions,
         double rate,
         double maximumRadius,
         Duration minimumDuration,

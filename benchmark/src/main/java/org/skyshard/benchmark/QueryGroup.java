@@ -52,6 +52,10 @@ enum QueryGroup {
         return weight;
     }
 
+    boolean isExtraction() {
+        return this == OBJECT_EXTRACTION || this == DETECTION_EXTRACTION || this == JOIN_EXTRACTION;
+    }
+
     boolean hasRegion() {
         return this == CONE || this == POLYGON || this == REGION_JOIN;
     }

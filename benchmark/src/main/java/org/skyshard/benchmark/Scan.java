@@ -15,12 +15,15 @@ record Scan(int index, String template, String className, String sql) {
      * Returns a shuffled list in which every 80 scans have the same mix. The count of each template depends only on the
      * list's length, so seeds differ only in constants and order.
      */
-    static List<Scan> generateList(int scanCount, TemplateSet templateSet, long seed) {
+    static List<Scan> generateList(int scanCount, TemplateSet templateSet, boolean extractions, long seed) {
+        List<QueryGroup> groups = QueryGroup.getScanGroups().stream()
+                .filter(group -> extractions || !group.isExtraction())
+                .toList();
         Map<QueryGroup, Integer> counts = new EnumMap<>(QueryGroup.class);
         List<QueryTemplate> templates = new ArrayList<>();
         for (int index = 0; index < scanCount; index++) {
             QueryGroup group = Collections.min(
-                    QueryGroup.getScanGroups(),
+                    groups,
                     Comparator.comparingDouble(each -> (counts.getOrDefault(each, 0) + 0.5) / each.getWeight()));
             List<QueryTemplate> candidates = QueryTemplate.getTemplates(group).stream()
                     .filter(each ->

@@ -121,7 +121,7 @@ public final class SurveyDay {
         List<String> classes = options.selectGroups(QueryGroup.getScanGroups()).stream()
                 .map(QueryGroup::getClassName)
                 .toList();
-        List<Scan> scans = Scan.generateList(scanCount, options.templates(), seed).stream()
+        List<Scan> scans = Scan.generateList(scanCount, options.templates(), options.extractions(), seed).stream()
                 .filter(scan -> classes.contains(scan.className()))
                 .toList();
         progress.accept(name);

@@ -22,22 +22,38 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource(TemplateSet.class)
     void scanListHasTheFixedMixAndFreshConstants(TemplateSet templates) {
-        List<Scan> scans = Scan.generateList(240, templates, 1);
+        List<Scan> scans = Scan.generateList(240, templates, true, 1);
         assertThat(scans.stream().collect(groupingBy(Scan::className, counting())))
                 .isEqualTo(Map.of("object", 96L, "detection", 48L, "join", 72L, "neighbor", 24L));
         assertThat(scans)
                 .noneMatch(scan -> scan.sql().contains("$") || scan.sql().contains("MAG("));
         assertThat(scans.stream().map(Scan::sql).distinct().count()).isGreaterThan(230);
-        assertThat(Scan.generateList(240, templates, 1)).isEqualTo(scans);
-        assertThat(Scan.generateList(240, templates, 2).stream().map(Scan::template))
+        assertThat(Scan.generateList(240, templates, true, 1)).isEqualTo(scans);
+        assertThat(Scan.generateList(240, templates, true, 2).stream().map(Scan::template))
                 .containsExactlyInAnyOrderElementsOf(
                         scans.stream().map(Scan::template).toList());
     }
 
     @Test
+    void listWithoutExtractionsKeepsItsLength() {
+        List<String> extractions = QueryGroup.getScanGroups().stream()
+                .filter(QueryGroup::isExtraction)
+                .flatMap(group -> QueryTemplate.getTemplates(group).stream())
+                .map(QueryTemplate::name)
+                .toList();
+        assertThat(Scan.generateList(80, TemplateSet.ALL, true, 1))
+                .filteredOn(scan -> extractions.contains(scan.template()))
+                .hasSize(5);
+        assertThat(Scan.generateList(80, TemplateSet.ALL, false, 1).stream().map(Scan::template))
+                .hasSize(80)
+                .doesNotContainAnyElementsOf(extractions);
+    }
+
+    @Test
     void heldOutTemplatesAreNotInTheMainList() {
-        assertThat(Scan.generateList(240, TemplateSet.HELD_OUT, 1).stream().map(Scan::template))
-                .doesNotContainAnyElementsOf(Scan.generateList(240, TemplateSet.MAIN, 1).stream()
+        assertThat(Scan.generateList(240, TemplateSet.HELD_OUT, true, 1).stream()
+                        .map(Scan::template))
+                .doesNotContainAnyElementsOf(Scan.generateList(240, TemplateSet.MAIN, true, 1).stream()
                         .map(Scan::template)
                         .toList());
     }

@@ -80,6 +80,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     @Option(names = "--templates", paramLabel = "SET", description = "main (default), held-out or all.")
     private String templates = "main";
 
+    @Option(names = "--no-extractions", description = "Leave the large extractions out of the mix.")
+    private boolean noExtractions;
+
     @Option(
             names = "--alone",
             paramLabel = "SCANS",
@@ -126,6 +129,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 concurrency,
                 Set.copyOf(classes),
                 parseChoice("--templates", templates, TemplateSet.values()),
+                !noExtractions,
                 Objects.requireNonNullElse(rate, shortRun ? 100.0 : 500.0),
                 maximumRadiusArcsec / 3600,
                 Duration.ofSeconds(Objects.requireNonNullElse(durationSeconds, lookupsOnly ? 30 : 0)),
