@@ -85,7 +85,7 @@ public final class CompiledFragment implements Fragment {
         }
         createSharedBuilds(node.getInputs(0));
         if (!sharedBuilds.containsKey(node)) {
-            JoinBuild build = JoinBuild.create(node, context);
+            JoinBuild build = JoinBuild.createShared(node, context, stage);
             sharedBuilds.put(node, build);
             executeSubtree(node.getInputs(1), build);
         }

@@ -12,6 +12,7 @@ import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Stage;
 
 /**
  * The right input of a Join or NeighborJoin. One thread pushes the rows and seals the build with {@link #finishUnit};
@@ -21,7 +22,13 @@ import org.skyshard.plan.PlanNode;
 public final class JoinBuild implements Operator {
     private static final long MAXIMUM_REUSED_BYTES = 4 << 20;
 
+    /** Spilling slows a join, and the scans that share its pass, far more than it slows a sort or an aggregate. */
+    private static final long GUARANTEED_BYTES = 8 << 20;
+
     private final JoinDefinition definition;
+    /** Whether a spilled join may collect the left rows of several slices before it reads the right rows. */
+    private final boolean mergesSlices;
+
     private final ExecutionContext context;
     private final MemoryReservation memory;
     private BatchBuilder rows;
@@ -29,15 +36,26 @@ public final class JoinBuild implements Operator {
     private int tableRowCount;
     private @Nullable JoinSpill spill;
 
-    private JoinBuild(PlanNode node, ExecutionContext context) {
+    private JoinBuild(PlanNode node, ExecutionContext context, boolean mergesSlices) {
+        this.mergesSlices = mergesSlices;
         definition = JoinDefinition.create(node);
         this.context = context;
-        memory = new MemoryReservation(context.getMemory());
+        memory = new MemoryReservation(context.getMemory(), GUARANTEED_BYTES);
         rows = new BatchBuilder(definition.rightTypes());
     }
 
     public static JoinBuild create(PlanNode node, ExecutionContext context) {
-        return new JoinBuild(node, context);
+        return new JoinBuild(node, context, false);
+    }
+
+    /** Returns a build that serves every unit of the stage. */
+    public static JoinBuild createShared(PlanNode node, ExecutionContext context, Stage stage) {
+        // Several slices are as good as one, unless an operator above the join has another input in the slice.
+        PlanNode ancestor = stage.getRoot();
+        while (ancestor != node && ancestor.getInputsCount() == 1) {
+            ancestor = ancestor.getInputs(0);
+        }
+        return new JoinBuild(node, context, stage.getKind() == Stage.Kind.CHUNKS && ancestor == node);
     }
 
     /** Returns the operator for the left input. The build must be sealed while the probe consumes or finishes a unit. */
@@ -133,6 +151,10 @@ public final class JoinBuild implements Operator {
 
         @Override
         public void finishUnit() {
+            if (spill != null && mergesSlices && !getSpilledJoin(spill).hasEnoughLeftRows()) {
+                downstream.finishUnit();
+                return;
+            }
             if (spill != null) {
                 getSpilledJoin(spill).finishUnit(downstream);
             } else {
@@ -147,6 +169,10 @@ public final class JoinBuild implements Operator {
 
         @Override
         public void flush() {
+            if (spilledJoin != null) {
+                spilledJoin.finishUnit(downstream);
+                close();
+            }
             downstream.flush();
         }
 

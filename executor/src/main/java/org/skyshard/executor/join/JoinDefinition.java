@@ -58,8 +58,10 @@ public record JoinDefinition(
 
     /** Returns the memory of the rows together with the table that {@link #createTable} would build on them. */
     long estimateTableBytes(BatchBuilder rows) {
-        return rows.getRetainedBytes()
-                + (INDEX_BYTES_PER_ROW + 16L * getRightKeys().size()) * rows.getRowCount();
+        long indexBytes = INDEX_BYTES_PER_ROW + 16L * getRightKeys().size();
+        // Children are indexed by run, and a slice has few parents beside them.
+        boolean indexesRuns = node.getJoin().getParentKey() && getRightKeys().size() == 1;
+        return rows.getRetainedBytes() + (indexesRuns ? indexBytes / 4 : indexBytes) * rows.getRowCount();
     }
 
     JoinTable createTable(Batch rows) {

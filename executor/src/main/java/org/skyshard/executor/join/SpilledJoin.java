@@ -3,6 +3,7 @@ package org.skyshard.executor.join;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
@@ -36,12 +37,17 @@ final class SpilledJoin implements AutoCloseable {
     private final PartitionedSpill rightFiles;
     private final JoinSpill leftSpill;
     private final MemoryReservation memory;
+    private final long rightRowCount;
+    private long leftRowCount;
     private long nextRowNumber;
 
     SpilledJoin(JoinDefinition definition, ExecutionContext context, PartitionedSpill rightFiles) {
         this.definition = definition;
         this.context = context;
         this.rightFiles = rightFiles;
+        rightRowCount = IntStream.range(0, rightFiles.getPartitionCount())
+                .mapToLong(partition -> rightFiles.getFile(partition).getRowCount())
+                .sum();
         List<DataType> types = new ArrayList<>(definition.leftTypes());
         types.add(DataType.BIGINT);
         leftSpill = new JoinSpill(types, definition.getLeftKeys(), context);
@@ -57,7 +63,13 @@ final class SpilledJoin implements AutoCloseable {
                 RowCopier.viewColumns(batch, definition.leftTypes().size()).columns());
         columns.add(new LongColumn(rowNumbers, null));
         Selection selection = batch.getSelection();
+        leftRowCount += selection.getCount();
         leftSpill.append(new Batch(rowNumbers.length, columns), selection.getRows(), selection.getCount());
+    }
+
+    /** Returns true if the left rows so far amortize a pass over the right rows. */
+    boolean hasEnoughLeftRows() {
+        return leftRowCount >= 2 * rightRowCount;
     }
 
     /** Emits the whole output of the unit, and then finishes the unit downstream. */

@@ -4,13 +4,20 @@ import org.skyshard.executor.MemoryBudget;
 
 /** One operator's share of a memory budget, for one thread. */
 public final class MemoryReservation implements AutoCloseable {
-    private static final long GUARANTEED_BYTES = 1 << 20;
+    private static final long DEFAULT_GUARANTEED_BYTES = 1 << 20;
 
     private final MemoryBudget budget;
+    private final long guaranteedBytes;
     private long reservedBytes;
 
     public MemoryReservation(MemoryBudget budget) {
+        this(budget, DEFAULT_GUARANTEED_BYTES);
+    }
+
+    /** {@code guaranteedBytes}, or a quarter of the limit if that is less, is granted even if others hold all the memory. */
+    public MemoryReservation(MemoryBudget budget, long guaranteedBytes) {
         this.budget = budget;
+        this.guaranteedBytes = Math.min(guaranteedBytes, budget.getLimitBytes() / 4);
     }
 
     /**
@@ -19,7 +26,7 @@ public final class MemoryReservation implements AutoCloseable {
      * downstream have some.
      */
     public boolean tryResize(long bytes) {
-        if (bytes <= reservedBytes || bytes <= Math.min(GUARANTEED_BYTES, budget.getLimitBytes() / 4)) {
+        if (bytes <= reservedBytes || bytes <= guaranteedBytes) {
             forceResize(bytes);
             return true;
         }

@@ -6,6 +6,7 @@ import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -17,6 +18,7 @@ import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.SortKey;
+import org.skyshard.plan.Stage;
 import org.skyshard.plan.ValueType;
 
 class HashJoinTest {
@@ -71,6 +73,53 @@ class HashJoinTest {
             spilledCount += context.spillFiles.isEmpty() ? 0 : 1;
         }
         assertThat(spilledCount).isGreaterThan(2);
+    }
+
+    @Test
+    void defersSlicesOfSpilledSharedBuildUntilFlush() {
+        Random random = new Random(1);
+        Join join = Join.newBuilder()
+                .setType(JoinType.LEFT)
+                .addLeftKeys(1)
+                .addRightKeys(1)
+                .addNullsEqual(false)
+                .build();
+        List<DataType> outputTypes = JoinReference.getOutputTypes(JoinType.LEFT, ALL_TYPES);
+        PlanNode node = TestRows.createNode(outputTypes)
+                .addInputs(TestRows.createNode(ALL_TYPES))
+                .addInputs(TestRows.createNode(ALL_TYPES))
+                .setJoin(join)
+                .build();
+        SpillTestContext context = new SpillTestContext(directory, 50_000);
+        TestRows.Collector collector = new TestRows.Collector(outputTypes);
+        List<List<Object>> right = TestRows.createRows(random, ALL_TYPES, 2000, 3000);
+        List<List<Object>> left = TestRows.createRows(random, ALL_TYPES, 300, 3000);
+        try (JoinBuild build = JoinBuild.createShared(
+                        node,
+                        context,
+                        Stage.newBuilder()
+                                .setKind(Stage.Kind.CHUNKS)
+                                .setRoot(node)
+                                .build());
+                Operator probe = build.createProbe(collector)) {
+            TestRows.pushRows(random, ALL_TYPES, right, build);
+            build.finishUnit();
+            for (int start = 0; start < left.size(); start += 100) {
+                TestRows.pushRows(random, ALL_TYPES, left.subList(start, start + 100), probe);
+                probe.finishUnit();
+            }
+            assertThat(collector.takeRows()).isEmpty();
+            probe.flush();
+        }
+        context.verifyResourcesReleased();
+        JoinReference.verifyJoin(
+                "three slices",
+                JoinType.LEFT,
+                ALL_TYPES.size(),
+                left,
+                right,
+                (first, second) -> isMatch(join, first, second),
+                collector.takeRows());
     }
 
     private static List<List<Object>> clusterRows(List<List<Object>> rows) {

@@ -139,9 +139,10 @@ final class RelationGenerator {
             double cardinality = CARDINALITIES.getOrDefault(
                     pair.getFirst().domain(), (int) Math.clamp(Math.max(left.rowCount(), right.rowCount()), 1, 100));
             // A join on one side's unique key gives at most the other side's rows.
-cardinality = Math.max(cardinality, left.uniqueKey().equals(pair.subList(0, 1)) ? left.rowCount() : 0);
-cardinality = Math.max(cardinality, right.uniqueKey().equals(pair.subList(1, 2)) ? right.rowCount() : 0);
-condition = new JoinCondition(pair.get(0) + (choices.pickChance(8) ? " IS NOT DISTINCT FROM " : " = ") + pair.get(1),
+            cardinality = Math.max(cardinality, left.uniqueKey().equals(pair.subList(0, 1)) ? left.rowCount() : 0);
+            cardinality = Math.max(cardinality, right.uniqueKey().equals(pair.subList(1, 2)) ? right.rowCount() : 0);
+            condition = new JoinCondition(
+                    pair.get(0) + (choices.pickChance(8) ? " IS NOT DISTINCT FROM " : " = ") + pair.get(1),
                     pairCount / cardinality);
         } else {
             condition = new JoinCondition(generatePlainPredicate(choices, both), pairCount);
