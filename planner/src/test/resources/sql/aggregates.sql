@@ -44,3 +44,17 @@ WITH o AS (SELECT * FROM object) SELECT a.object_id, a.class, b.class, COUNT(DIS
 SELECT e.source_id, e.magnitude, e.ra, COUNT(*) FROM object o LEFT JOIN external e ON e.source_id = o.tract GROUP BY 1, 2, 3
 SELECT s.object_id, COUNT(*) FROM (SELECT object_id, o.ra, o.dec, COUNT(*) AS n FROM object o JOIN detection USING (object_id) GROUP BY 1, 2, 3) s JOIN external e ON DISTANCE(s.ra, s.dec, e.ra, e.dec) < 0.03 WHERE n > 1 GROUP BY 1
 SELECT a.object_id, a.class, COUNT(DISTINCT b.flux), MEDIAN(b.flux) FROM (SELECT * FROM object ORDER BY object_id LIMIT 99) t JOIN object a ON a.tract = t.tract JOIN object b ON b.object_id = t.object_id GROUP BY 1, 2
+
+-- Constant and NULL keys
+SELECT 'star' AS label, class IN ('star', 'qso'), class || 'star', COUNT(*) FROM object GROUP BY ROLLUP (label), class
+= SELECT label, class IN ('star', 'qso'), class || 'star', COUNT(*) FROM (SELECT 'star' AS label, class FROM object) GROUP BY ROLLUP (label), class
+SELECT n, MIN(n), COUNT(DISTINCT n), SUM(n), n + 1, n IS NULL, LAG(n) OVER (PARTITION BY n ORDER BY n) FROM (SELECT NULL AS n FROM object) s GROUP BY n
+SELECT DISTINCT NULL, 1, CASE WHEN flags > 1 THEN NULL END FROM object ORDER BY 1, 3
+SELECT flags + 0, flags + (1 - 1), COUNT(*) FROM object GROUP BY ROLLUP (flags + 0, flags + (1 - 1))
+SELECT COUNT(*), MEDIAN(1), COUNT(DISTINCT 2), CORR(DISTINCT flags, tract) FROM object
+SELECT POINT(flags, 0.5) AS p, COUNT(*) FROM object WHERE flags = 1 GROUP BY p
+= SELECT '1.0 0.5', COUNT(*) FROM object WHERE flags = 1
+SELECT class, COUNT(*) FROM object GROUP BY class, class HAVING class IN (SELECT class FROM object WHERE flux > 300) OR COUNT(*) > ALL (SELECT source_id FROM external)
+SELECT flags / 2, flags / 2 IN (SELECT source_id FROM external), SUM(COUNT(*)) OVER (ORDER BY flags / 2) FROM object GROUP BY flags / 2
+SELECT class, GROUPING(class), (SELECT COUNT(*) FROM object i WHERE i.class = o.class) FROM object o GROUP BY ROLLUP (class)
+SELECT MEDIAN(total), PERCENTILE_DISC(0.3) WITHIN GROUP (ORDER BY total) FROM (SELECT SUM(detection_id) AS total FROM detection GROUP BY object_id) s

@@ -60,3 +60,7 @@ SELECT v.visit_id, COUNT(o.flux) FROM visit v LEFT JOIN object o ON DISTANCE(v.r
 SELECT t.name, o.object_id FROM TAP_UPLOAD.targets t JOIN object o ON DISTANCE(t.ra, t.dec, o.ra, o.dec) < t.radius
 SELECT t.name, d.detection_id FROM TAP_UPLOAD.targets t LEFT JOIN detection d ON DISTANCE(t.ra, t.dec, d.ra, d.dec) < 0.03
 SELECT name FROM TAP_UPLOAD.targets t WHERE NOT EXISTS (SELECT 1 FROM external e WHERE DISTANCE(t.ra, t.dec, e.ra, e.dec) < 0.03)
+SELECT o.object_id, d.detection_id FROM object o JOIN detection d ON DISTANCE(o.ra, o.dec, d.ra, d.dec) < 0.1 WHERE DISTANCE(o.ra, o.dec, 45, 0) < 0.04
+SELECT COUNT(*) FROM object a JOIN detection d USING (object_id) JOIN external e ON DISTANCE(a.ra, a.dec, e.ra, e.dec) < 0.1 WHERE DISTANCE(d.ra, d.dec, 45, 0) < 0.04
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON CONTAINS(POINT(b.ra, b.dec), BOX(a.ra, a.dec, 0.06, 0.02)) = 1 WHERE DISTANCE(a.ra, a.dec, 45, 0) < 1
+= SELECT a.object_id, b.object_id FROM object a JOIN object b ON ABS(a.ra - b.ra) < 0.03 AND ABS(a.dec - b.dec) < 0.01 WHERE DISTANCE(a.ra, a.dec, 45, 0) < 1

@@ -53,3 +53,20 @@ SELECT o.object_id, d.mjd FROM object o LEFT JOIN detection d ON d.object_id = o
 = SELECT o.object_id, MAX(d.mjd) FROM object o LEFT JOIN detection d ON d.object_id = o.object_id GROUP BY 1
 SELECT a.visit_id, b.visit_id FROM visit a FULL JOIN visit b ON EXISTS (SELECT 1 FROM external WHERE source_id = 40 + a.visit_id + b.visit_id * 20)
 = SELECT a.visit_id, b.visit_id FROM visit a FULL JOIN visit b ON (40 + a.visit_id + b.visit_id * 20) % 3 = 0 AND 40 + a.visit_id + b.visit_id * 20 < 400
+SELECT (SELECT NULL FROM visit LIMIT 1), 1 IN (SELECT NULL), NULL IN (SELECT flags FROM object), NULL IN (SELECT flags FROM object WHERE FALSE)
+SELECT COUNT(*), COUNT(n) FROM (SELECT (SELECT MAX(mjd) FROM detection d WHERE d.object_id <= o.object_id + 500) AS n FROM (SELECT * FROM object LIMIT 30) o) s
+SELECT visit_id, (SELECT v.visit_id + 1), (SELECT DISTINCT v.band FROM external), EXISTS (SELECT MAX(ra) FROM external WHERE source_id = -v.visit_id - 1) FROM visit v
+SELECT visit_id FROM visit v WHERE EXISTS (SELECT 1 FROM detection d WHERE d.visit_id = v.visit_id GROUP BY band HAVING COUNT(*) > v.visit_id)
+SELECT visit_id FROM visit v WHERE EXISTS (SELECT 1 FROM detection d WHERE d.visit_id = v.visit_id OFFSET 35)
+SELECT visit_id FROM visit v WHERE visit_id + 1 IN (SELECT source_id + v.visit_id / 10 FROM external)
+SELECT visit_id FROM visit v WHERE 3 NOT IN (SELECT tract + v.visit_id FROM object WHERE flags = 1 AND flux > 200)
+SELECT visit_id, (WITH c AS (SELECT source_id FROM external WHERE source_id < v.visit_id) SELECT COUNT(*) FROM c a JOIN c b ON a.source_id < b.source_id) FROM visit v
+SELECT visit_id, (WITH c AS (SELECT flux FROM detection WHERE visit_id = v.visit_id) SELECT COUNT(*) FROM c WHERE flux > (SELECT AVG(flux) FROM c)) FROM visit v
+SELECT visit_id, (SELECT COUNT(*) FROM (SELECT tract FROM object WHERE flags = v.visit_id EXCEPT SELECT source_id FROM external WHERE source_id < v.visit_id * 2) s) FROM visit v
+SELECT visit_id, (SELECT MEDIAN(flux) + COUNT(DISTINCT object_id) FROM detection WHERE visit_id BETWEEN v.visit_id AND v.visit_id + 1) FROM visit v
+SELECT v.visit_id, t.x FROM visit v, LATERAL (VALUES (v.ra), (v.dec), (1.5)) AS t (x)
+SELECT o.object_id FROM object o JOIN external e ON e.source_id = (SELECT MIN(visit_id) FROM detection d WHERE d.object_id = o.object_id) ORDER BY (SELECT MAX(mjd) FROM detection d WHERE d.object_id = o.object_id)
+SELECT visit_id, (SELECT source_id FROM external e ORDER BY DISTANCE(e.ra, e.dec, v.ra, v.dec) LIMIT 1) FROM visit v
+SELECT name, (SELECT COUNT(*) FROM detection d WHERE DISTANCE(d.ra, d.dec, t.ra, t.dec) < t.radius) FROM TAP_UPLOAD.targets t
+SELECT COUNT(*) FROM object WHERE (SELECT MAX(flags) FROM object) IN (SELECT tract FROM object) AND flux > (SELECT flux FROM object WHERE object_id = 1152921504606846980)
+SELECT d.detection_id, (SELECT COUNT(*) FROM detection e WHERE e.object_id = d.object_id AND e.mjd < d.mjd) FROM detection d

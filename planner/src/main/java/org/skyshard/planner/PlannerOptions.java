@@ -9,7 +9,7 @@ package org.skyshard.planner;
  * @param percentileRows the largest group whose percentiles are computed in one pass
  */
 public record PlannerOptions(long broadcastBytes, long gatherBytes, long partitionBytes, long percentileRows) {
-    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 20_000_000);
+    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000);
 
     /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {

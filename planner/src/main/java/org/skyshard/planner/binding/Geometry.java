@@ -5,6 +5,7 @@ import static org.skyshard.planner.scalar.Scalars.apply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
@@ -19,8 +20,13 @@ import org.skyshard.planner.scalar.Scalars;
  *
  * @param frame the upper-case name of the coordinate system; empty if none was given
  * @param components ra and dec; for a circle, then the radius; for a polygon, repeated for each vertex
+ * @param enclosingCircle a circle around a box whose center varies, which lets a join on the box use a neighbor search
  */
-public record Geometry(Shape shape, String frame, List<Scalar> components) {
+public record Geometry(
+        Shape shape,
+        String frame,
+        List<Scalar> components,
+        @Nullable Geometry enclosingCircle) {
     private static final Constant ZERO = Constant.of(0.0);
     private static final Constant HALF_TURN = Constant.of(180.0);
     private static final Constant FULL_TURN = Constant.of(360.0);
@@ -29,6 +35,10 @@ public record Geometry(Shape shape, String frame, List<Scalar> components) {
         POINT,
         CIRCLE,
         POLYGON
+    }
+
+    Geometry(Shape shape, String frame, List<Scalar> components) {
+        this(shape, frame, components, null);
     }
 
     /** Returns the polygon whose great-circle sides cross the box's arms at right angles at their ends. */
@@ -51,7 +61,14 @@ public record Geometry(Shape shape, String frame, List<Scalar> components) {
                     apply(Function.MOD, apply(Function.ADD, apply(Function.ADD, ra, offset), FULL_TURN), FULL_TURN));
             vertices.add(apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
         }
-        return new Geometry(Shape.POLYGON, frame, vertices);
+        if (Scalars.getColumns(ra).isEmpty() && Scalars.getColumns(dec).isEmpty()) {
+            return new Geometry(Shape.POLYGON, frame, vertices);
+        }
+        // Half of the sum of the sides reaches every corner; the excess covers rounding.
+        Scalar sides = apply(Function.ADD, apply(Function.ABS, width), apply(Function.ABS, height));
+        Scalar radius = apply(Function.MULTIPLY, sides, Constant.of(0.501));
+        return new Geometry(
+                Shape.POLYGON, frame, vertices, new Geometry(Shape.CIRCLE, frame, List.of(ra, dec, radius)));
     }
 
     Geometry mapComponents(UnaryOperator<Scalar> transform) {
@@ -112,7 +129,11 @@ public record Geometry(Shape shape, String frame, List<Scalar> components) {
                     shape == Shape.POINT ? other.getRadius() : apply(Function.ADD, getRadius(), other.getRadius()));
         }
         return switch (shape) {
-            case POINT -> other.testContainsPosition(getCenter());
+            case POINT ->
+                other.enclosingCircle == null
+                        ? other.testContainsPosition(getCenter())
+                        : Scalars.conjoin(
+                                testIntersects(other.enclosingCircle), other.testContainsPosition(getCenter()));
             case CIRCLE ->
                 Scalars.disjoin(
                         other.testContainsPosition(getCenter()),

@@ -66,11 +66,14 @@ final class GroupingBinder {
 
     /** Aggregates the input, and returns the builder for the clauses that follow. */
     RelationBuilder aggregate(RelationBuilder input, SqlNode select) {
-        groupingSets.forEach(keys -> keys.forEach(key -> keyColumns.computeIfAbsent(key, input::materialize)));
+        groupingSets.forEach(keys ->
+                keys.forEach(key -> keyColumns.computeIfAbsent(key, _ -> materializeKey(input, key))));
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         scope.aggregates.forEach((call, placeholder) -> calls.put(placeholder, call.mapScalars(input::resolve)));
         List<Column> keys = keyColumns.values().stream().distinct().toList();
         Map<Scalar, Scalar> replacements = new HashMap<>(keyColumns);
+        // A constant key matches only a whole expression: the literals of an IN list, for example, must stay literals.
+        replacements.keySet().removeIf(Constant.class::isInstance);
         Column setIndex = new Column(ValueType.BIGINT);
         scope.groupingCalls.forEach(
                 (placeholder, call) -> replacements.put(placeholder, computeGrouping(call, setIndex)));
@@ -80,10 +83,22 @@ final class GroupingBinder {
         Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
         keys.forEach(ungrouped::remove);
         return new RelationBuilder(scope, aggregated, value -> {
-            Scalar rewritten = Scalars.substitute(value, replacements);
+            Scalar rewritten =
+                    keyColumns.containsKey(value) ? keyColumns.get(value) : Scalars.substitute(value, replacements);
             checkGrouped(rewritten, replacements, ungrouped, select);
             return rewritten;
         });
+    }
+
+    /** Keys that simplify to the same expression still need a column each if a grouping set can omit one of them. */
+    private Column materializeKey(RelationBuilder input, Scalar key) {
+        Column column = input.materialize(key);
+        if (groupingSets.size() == 1 || column == key) {
+            return column;
+        }
+        Column copy = new Column(column.type());
+        input.setRelation(Relations.extend(input.getRelation(), Map.of(copy, column)));
+        return copy;
     }
 
     private void checkGrouped(Scalar value, Map<Scalar, Scalar> replacements, Set<Column> ungrouped, SqlNode select) {

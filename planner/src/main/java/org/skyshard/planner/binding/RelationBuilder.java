@@ -85,6 +85,9 @@ final class RelationBuilder {
     }
 
     void addFilter(Scalar condition) {
+        if (condition.equals(Constant.TRUE)) {
+            return;
+        }
         List<Scalar> plain = new ArrayList<>();
         List<Scalar> deferred = new ArrayList<>();
         for (Scalar conjunct : Scalars.getConjuncts(Simplifier.simplify(grouping.apply(condition)))) {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.sky.Sphere;
 import org.skyshard.plan.ColumnRange;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.IdList;
@@ -62,7 +64,7 @@ final class ConstraintExtractor {
         return constraints;
     }
 
-    /** Derives constraints on the left input from a right input whose rows are known: an upload or VALUES. */
+    /** Derives constraints on the left input from a right input that is an upload, VALUES or confined to cones. */
     List<ScanConstraint> extractFromJoin(JoinInputs inputs) {
         Relation.Join join = inputs.join();
         List<ScanConstraint> constraints = new ArrayList<>();
@@ -81,6 +83,11 @@ final class ConstraintExtractor {
         Distribution.StoredColumn position = distance == null ? null : findSlicePosition(distance.first());
         if (distance != null && position != null) {
             double radius = inputs.condition().getMaximumRadius(join);
+            for (List<Region> cones : findEnclosingCones(inputs.right(), distance.second())) {
+                constraints.add(createRegions(
+                        position,
+                        cones.stream().map(cone -> widenCone(cone, radius)).toList()));
+            }
             KnownRows.find(
                             join.right(),
                             List.of(distance.second().ra(), distance.second().dec()),
@@ -94,6 +101,31 @@ final class ConstraintExtractor {
                             position, cones.stream().map(Optional::orElseThrow).toList())));
         }
         return constraints;
+    }
+
+    /** Returns the unions of cones that contain the position in every row. A child's cones hold only for some row. */
+    private static List<List<Region>> findEnclosingCones(List<Fragment> branches, DistanceCondition.Position position) {
+        Distribution.Chunked input = JoinInputs.findChunked(branches);
+        Distribution.StoredColumn source = input == null ? null : input.findPosition(position);
+        if (input == null
+                || source == null
+                || !source.inSlice()
+                || source.table().kind() != TableKind.PARTITIONED) {
+            return List.of();
+        }
+        return input.constraints().stream()
+                .filter(constraint -> constraint.hasRegions()
+                        && constraint.getTable().equals(source.table().name()))
+                .map(constraint -> constraint.getRegions().getRegionsList())
+                .filter(regions -> regions.stream().allMatch(Region::hasCone))
+                .toList();
+    }
+
+    private static Region widenCone(Region region, double degrees) {
+        Region.Cone cone = region.getCone();
+        return Region.newBuilder()
+                .setCone(cone.toBuilder().setRadius(Math.min(180, cone.getRadius() + degrees + Sphere.TOLERANCE)))
+                .build();
     }
 
     private void addRegionOrIds(Call call, List<ScanConstraint> constraints) {

@@ -121,11 +121,7 @@ final class AggregateRewriting {
     /** Precedes the aggregate by histogram passes, each of which narrows the bounds that enclose each percentile. */
     private Relation refinePercentiles(Relation.Aggregate aggregate) {
         Map<Column, Aggregation> percentiles = new LinkedHashMap<>(aggregate.calls());
-        percentiles
-                .values()
-                .removeIf(call -> !call.isPercentile()
-                        || call.distinct()
-                        || !Types.isNumeric(call.arguments().getFirst().type()));
+        percentiles.values().removeIf(call -> !isRefinable(call));
         double retainedRows =
                 estimator.estimateRows(aggregate.input()) * Math.min(1, GROUP_SKEW / estimator.estimateRows(aggregate));
         if (percentiles.isEmpty() || retainedRows <= options.percentileRows()) {
@@ -150,6 +146,15 @@ final class AggregateRewriting {
         Map<Column, Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
         calls.putAll(percentiles);
         return new Relation.Aggregate(input, aggregate.keys(), calls);
+    }
+
+    /** Histograms take numbers of at most 64 bits. */
+    private static boolean isRefinable(Aggregation call) {
+        if (!call.isPercentile() || call.distinct()) {
+            return false;
+        }
+        ValueType type = call.arguments().getFirst().type();
+        return Types.isNumeric(type) && type != ValueType.DECIMAL;
     }
 
     private static Relation joinOnKeys(Relation left, Relation right, List<Column> keys) {
