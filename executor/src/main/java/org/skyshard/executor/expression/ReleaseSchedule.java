@@ -3,6 +3,7 @@ package org.skyshard.executor.expression;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.skyshard.common.DataType;
 
 /**
  * Decides when the arrays of each node return to the pool, for views that consume every batch in a fixed order: after
@@ -11,11 +12,14 @@ import java.util.List;
  */
 public final class ReleaseSchedule {
     private final Node[][] nodesByLastView;
+    private final int vectorCount;
 
     /** The views are all those of their graphs, with a parent table's before its children's. */
     public ReleaseSchedule(List<RowView> views) {
         nodesByLastView = new Node[views.size()][];
         ArrayDeque<Node> pending = new ArrayDeque<>();
+        int retainedCount = 0;
+        int largestViewCount = 0;
         for (int index = views.size() - 1; index >= 0; index--) {
             RowView view = views.get(index);
             addRoot(view.condition, pending);
@@ -23,9 +27,15 @@ public final class ReleaseSchedule {
                 addRoot(column, pending);
             }
             List<Node> lastUsed = new ArrayList<>();
+            int releasedCount = 0;
             for (Node node = pending.poll(); node != null; node = pending.poll()) {
                 if (node.graph == view.getGraph() && !(node instanceof InputNode)) {
                     lastUsed.add(node);
+                }
+                if (node.type != DataType.BOOLEAN) {
+                    boolean isRetained = node.arguments.length == 0 || node.graph != view.getGraph();
+                    retainedCount += isRetained ? 1 : 0;
+                    releasedCount += isRetained ? 0 : 1;
                 }
                 for (Node argument : node.arguments) {
                     if (argument.graph != node.graph) {
@@ -36,7 +46,14 @@ public final class ReleaseSchedule {
                 }
             }
             nodesByLastView[index] = lastUsed.toArray(Node[]::new);
+            largestViewCount = Math.max(largestViewCount, releasedCount);
         }
+        vectorCount = retainedCount + largestViewCount;
+    }
+
+    /** Estimates how many vectors exist at once: the columns and constants of all views, and the nodes of one. */
+    public int getVectorCount() {
+        return vectorCount;
     }
 
     /** Call it when the view at this index has consumed the current batch. */

@@ -28,7 +28,12 @@ final class ScanPass {
     private static final Comparator<Consumer> COLUMN_ORDER =
             Comparator.comparing(Consumer::columns, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
 
-    private final int batchRowCount;
+    /** Very wide queries get smaller batches, so that one thread's vectors stay within this size. */
+    private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
+
+    private static final int MINIMUM_BATCH_ROW_COUNT = 64;
+
+    private int batchRowCount;
 
     private final BufferPool pool;
     private final TableScan parent;
@@ -92,6 +97,9 @@ final class ScanPass {
             table.consumers.forEach(consumer -> views.add(consumer.view()));
         }
         schedule = new ReleaseSchedule(views);
+        int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
+        batchRowCount =
+                Math.min(batchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
     }
 
     void execute(SliceExecution execution) {

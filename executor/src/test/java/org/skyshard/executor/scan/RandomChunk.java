@@ -47,6 +47,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
     /** The number of values read from each table and column. */
     final Map<String, Integer> readCounts = new HashMap<>();
 
+    int largestReadCount;
     String corruptColumn = "";
     private final int[] childOffsets;
     private final Map<String, TableData> tables = new HashMap<>();
@@ -170,6 +171,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
                     if (column.equals(corruptColumn)) {
                         throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot read " + column);
                     }
+                    largestReadCount = Math.max(largestReadCount, rowCount);
                     readCounts.merge(column, rowCount, Integer::sum);
                     return data.openColumn(columnIndex).read(firstRow, rowCount);
                 };

@@ -258,6 +258,24 @@ class SharedScanTest {
     }
 
     @Test
+    void evaluatesAVeryWideExpressionInSmallerBatches() {
+        RandomChunk chunk = new RandomChunk(new Random(5), 100);
+        List<Object> branches = new ArrayList<>();
+        for (long id = 0; id < 5000; id++) {
+            branches.addAll(List.of(createTest(Function.EQUAL, ID, id), id + 0.5));
+        }
+        branches.add(-1.0);
+        PlanNode root =
+                createProject(createScan(CHILD), List.of(createCall(ValueType.DOUBLE, Function.CASE, branches)));
+
+        runQueries(chunk, root).getFirst().verifyOutput(new ReferenceExecutor(chunk).execute(root));
+
+        assertThat(chunk.largestReadCount)
+                .isLessThanOrEqualTo(1024)
+                .isLessThan(chunk.rows.get(CHILD).size());
+    }
+
+    @Test
     void throwsWhenTheChunkCannotBeRead() {
         RandomChunk chunk = new RandomChunk(new Random(3), 10);
         chunk.corruptColumn = "child.7";
