@@ -13,7 +13,8 @@ def main() -> None:
     report = json.load(sys.stdin)
     counters, problems = report["counters"], report["problems"]
     print(f"{report['scans_per_hour']:.0f} scans/h, {report['scan_seconds']:.2f} s, CPU {counters['cpu_nanos'] / 1e9:.0f} s,"
-          f" scan threads {counters.get('scan_nanos', 0) / 1e9:.0f} s, {counters['scan_bytes_read'] / 1e9:.1f} GB,"
+          f" scan threads {counters.get('scan_nanos', 0) / 1e9:.0f} s, GC {counters['gc_millis'] / 1e3:.1f} s,"
+          f" {counters['scan_bytes_read'] / 1e9:.1f} GB,"
           f" failed {problems['failed_count']}, wrong {problems['wrong_count']}", *(text[:200] for text in problems["messages"][:1]))
     if report["scan_classes"]:
         print(" p50 s/alone s/slowdown p95/max:", *(
