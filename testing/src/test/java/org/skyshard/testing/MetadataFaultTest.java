@@ -73,23 +73,31 @@ class MetadataFaultTest {
         await().atMost(TIMEOUT).until(() -> acknowledgedNames.size() > previousCount + 20);
     }
 
-    private void injectFaults(ProcessCluster cluster) throws IOException {
+    private void injectFaults(ProcessCluster cluster, boolean worstCase) throws IOException {
         List<String> memberIds = new ArrayList<>(cluster.listNodeIds(NodeRole.METADATA));
         Collections.shuffle(memberIds, random);
-        // The first member misses some writes, and the second then forgets them.
-        if (random.nextBoolean()) {
-            cluster.killNodes(memberIds.getFirst());
+        int minoritySize = MEMBER_COUNT / 2;
+        String damagedId = memberIds.get(minoritySize);
+        if (worstCase) {
+            // A minority misses some writes, and one more member then forgets them. Together they are a quorum.
+            cluster.killNodes(memberIds.subList(0, minoritySize).toArray(String[]::new));
             awaitWrites();
         }
-        cluster.killNodes(
-                memberIds.subList(1, 2 + random.nextInt(MEMBER_COUNT - 1)).toArray(String[]::new));
-        Path dataDirectory = cluster.getNode(memberIds.get(1)).getDataDirectory();
-        Path oldCopy = directory.resolve("old-" + memberIds.get(1));
+        cluster.killNodes(memberIds.stream()
+                .filter(id -> worstCase || id.equals(damagedId) || random.nextBoolean())
+                .toArray(String[]::new));
+        Path dataDirectory = cluster.getNode(damagedId).getDataDirectory();
+        Path oldCopy = directory.resolve("old-" + damagedId);
         if (Files.exists(oldCopy) && random.nextBoolean()) {
             copyTree(oldCopy, dataDirectory);
         } else {
             copyTree(dataDirectory, oldCopy);
-            cluster.wipeNode(memberIds.get(1));
+            cluster.wipeNode(damagedId);
+        }
+        if (worstCase) {
+            cluster.launchNodes(memberIds.subList(0, minoritySize + 1).toArray(String[]::new));
+            // Gives them time to elect a leader, which they must not do.
+            Concurrency.sleepFor(Duration.ofSeconds(4));
         }
         CompletableFuture<Void> secondKill = CompletableFuture.completedFuture(null);
         if (random.nextBoolean()) {
@@ -115,7 +123,7 @@ class MetadataFaultTest {
             try {
                 awaitWrites();
                 for (int round = 0; round < ROUND_COUNT; round++) {
-                    injectFaults(cluster);
+                    injectFaults(cluster, round % 2 == 0);
                 }
             } finally {
                 finished.set(true);

@@ -3,11 +3,6 @@ package org.skyshard.cluster.release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -26,7 +21,6 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.ReleaseManifest;
 import org.skyshard.storage.StoredFile;
 
@@ -103,18 +97,8 @@ final class ReplicaInventory {
      * here but assigned to other workers.
      */
     List<Integer> sweepDirectory() {
-        Path root = services.files().resolvePath("");
-        Set<String> unassignedNames;
-        try (Stream<Path> paths = Files.walk(root.resolve(release.getDirectory()))) {
-            unassignedNames = paths.filter(Files::isRegularFile)
-                    .map(path -> root.relativize(path).toString())
-                    .filter(name -> !entriesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name))
-                    .collect(Collectors.toCollection(HashSet::new));
-        } catch (NoSuchFileException _) {
-            return List.of();
-        } catch (IOException | UncheckedIOException failure) {
-            throw SkyshardException.classify(failure);
-        }
+        Set<String> unassignedNames = new HashSet<>();
+        collectUnassignedNames(release.getDirectory(), unassignedNames);
         List<Integer> surplusUnits = new ArrayList<>();
         for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
             if (unassignedNames.removeAll(
@@ -141,6 +125,18 @@ final class ReplicaInventory {
             deletionListener.accept(file.name());
         }
         return true;
+    }
+
+    /** Tolerates directories that disappear, because the load deletes its temporary files at the same time. */
+    private void collectUnassignedNames(String directory, Set<String> names) {
+        for (String child : services.files().listDirectory(directory)) {
+            String name = directory + "/" + child;
+            if (!services.files().containsFile(name)) {
+                collectUnassignedNames(name, names);
+            } else if (!entriesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name)) {
+                names.add(name);
+            }
+        }
     }
 
     private void addFile(StoredFile file, int unit) {

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.security;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -37,7 +38,7 @@ import org.skyshard.common.SkyshardException;
 
 /** Creates the files of {@link NodeCredentials}. The authority's key is discarded, so it can sign nothing else. */
 public final class CredentialsGenerator {
-    private static final X500Name AUTHORITY_NAME = new X500Name("CN=Skyshard cluster authority");
+
     private static final Duration VALIDITY = Duration.ofDays(3650);
 
     /** Keeps the certificates valid on a node whose clock is behind. */
@@ -59,7 +60,8 @@ public final class CredentialsGenerator {
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair authority = generator.generateKeyPair();
             KeyPair node = generator.generateKeyPair();
-            X509v3CertificateBuilder authorityCertificate = createBuilder(AUTHORITY_NAME, authority, authority)
+            X509v3CertificateBuilder authorityCertificate = createBuilder(
+                            createAuthorityName(authority), authority, authority)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             X509v3CertificateBuilder nodeCertificate = createBuilder(
@@ -92,6 +94,13 @@ public final class CredentialsGenerator {
                 text);
     }
 
+    /** Unique, because ZooKeeper keeps one trusted certificate per name, and a rotation needs two. */
+    private static X500Name createAuthorityName(KeyPair authority) {
+        return new X500Name("CN=Skyshard authority "
+                + Hashing.farmHashFingerprint64()
+                        .hashBytes(authority.getPublic().getEncoded()));
+    }
+
     private static GeneralNames createNames(List<String> hosts) {
         return new GeneralNames(
                 Stream.concat(Stream.of(NodeCredentials.NODE_DNS_NAME, "localhost", "127.0.0.1"), hosts.stream())
@@ -106,7 +115,7 @@ public final class CredentialsGenerator {
         Instant now = Instant.now();
         JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        AUTHORITY_NAME,
+                        createAuthorityName(authority),
                         new BigInteger(127, new SecureRandom()),
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(VALIDITY)),

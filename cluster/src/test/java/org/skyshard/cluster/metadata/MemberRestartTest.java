@@ -25,7 +25,7 @@ import org.skyshard.cluster.proto.MemberPhase;
 class MemberRestartTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    private final String addresses = MemberAddress.allocateLocalAddresses(3);
+    private String addresses = MemberAddress.allocateLocalAddresses(3);
     private final Map<Integer, MetadataMember> members = new HashMap<>();
 
     @TempDir
@@ -128,6 +128,17 @@ class MemberRestartTest {
         try (MemberClient client = new MemberClient(MemberAddress.parseAddresses(addresses), null)) {
             client.forceStart();
         }
+        awaitQuorum();
+        assertThat(listJobs(1)).containsExactly("new", "old");
+    }
+
+    @Test
+    void replacesMemberAtNewAddress() throws IOException {
+        acknowledgeWriteAndLoseDisk(false);
+        String[] memberAddresses = addresses.split(",");
+        memberAddresses[1] = MemberAddress.allocateLocalAddresses(1);
+        addresses = String.join(",", memberAddresses);
+        startMembers(0, 1, 2);
         awaitQuorum();
         assertThat(listJobs(1)).containsExactly("new", "old");
     }

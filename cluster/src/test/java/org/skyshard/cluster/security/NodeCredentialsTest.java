@@ -2,6 +2,7 @@ package org.skyshard.cluster.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +60,26 @@ class NodeCredentialsTest {
                 .hasMessageContaining("requires --credentials");
         assertThatThrownBy(() -> MemberConfiguration.createLocal("0.0.0.0:20000", 0, directory))
                 .hasMessageContaining("requires --credentials");
+    }
+
+    @Test
+    void trustsBothAuthoritiesDuringRotation() throws IOException {
+        NodeCredentials previous = CredentialsGenerator.generateCredentials(directory.resolve("previous"), List.of());
+        NodeCredentials next = CredentialsGenerator.generateCredentials(directory.resolve("next"), List.of());
+        String authorities = Files.readString(directory.resolve("previous/ca.crt"))
+                + Files.readString(directory.resolve("next/ca.crt"));
+        Files.writeString(directory.resolve("previous/ca.crt"), authorities);
+        Files.writeString(directory.resolve("next/ca.crt"), authorities);
+        String addresses = MemberAddress.allocateLocalAddresses(2);
+        List<MemberAddress> members = MemberAddress.parseAddresses(addresses);
+        try (MetadataMember _ = new MetadataMember(
+                        new MemberConfiguration(members, 0, directory.resolve("member-0"), "127.0.0.1", previous));
+                MetadataMember member = new MetadataMember(
+                        new MemberConfiguration(members, 1, directory.resolve("member-1"), "127.0.0.1", next));
+                ZooKeeperStore store = new ZooKeeperStore(addresses, SESSION_TIMEOUT, previous)) {
+            await().atMost(Duration.ofMinutes(1)).until(member::isServing);
+            await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+        }
     }
 
     @Test
