@@ -56,7 +56,11 @@ final class ClusteredResultBatch extends ResultBatch {
         int state = layout.getStateIndex(index);
         StateDefinition definition = layout.getStates().get(state);
         if (accumulators[state] == null) {
-            int positionCount = rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
+            // A subset is aggregated again for each call, which costs more than summing all rows once.
+            boolean sharedSums =
+                    definition.isAdditive() && definition.getCalls().size() > 1;
+            int positionCount =
+                    sharedSums || rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
             if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }

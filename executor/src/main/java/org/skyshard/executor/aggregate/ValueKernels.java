@@ -41,7 +41,7 @@ final class ValueKernels {
     }
 
     /**
-     * Copies the words of 64 values that start in [first, end). Clears the bit in {@code valid} of each NaN, and writes
+     * Copies the blocks of 64 values that start in [first, end). Clears the bit in {@code valid} of each NaN, and writes
      * zero at the positions that are not in {@code valid}. The output may be the input.
      */
     static Magnitudes maskDoubles(double[] values, int first, int end, long[] valid, double[] output) {

@@ -161,7 +161,7 @@ final class KeyEncoder {
         }
         for (int i = 0; nulls != null && i < count; i++) {
             if (Bitmaps.isSet(nulls, rows[i])) {
-                // Keys that differ only in which of them are NULL must have different hashes.
+                // Any constant is correct; a rare one avoids hash collisions with values.
                 output[i] = NULL_INTEGER + 1;
                 words[valueWordCount + (key >>> 6)][i] |= 1L << key;
                 nullFlagged = true;
