@@ -160,6 +160,38 @@ class AggregateOperatorsTest {
         ReferenceAggregates.assertResult(call, rows, result.getFirst().getFirst());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60, 130, 300, 700})
+    void roundsCorrectlyAtAndBesideTies(int tailExponent) {
+        Random random = new Random(tailExponent);
+        List<DataType> types = List.of(DataType.INTEGER, DataType.DOUBLE);
+        List<List<Object>> rows = new ArrayList<>();
+        for (int group = 0; group < 300; group++) {
+            // The sum, or in even groups the mean of the five values, is halfway between two doubles but for the tail.
+            double value = random.nextGaussian() * 1000;
+            int factor = group % 2 == 0 ? 5 : 1;
+            double tail = Math.scalb(random.nextInt(3) - 1.0, -tailExponent);
+            for (double addend : List.of(value, value * (factor - 1), Math.ulp(value) / 2 * factor, tail, 0.0)) {
+                rows.add(List.of(group, addend));
+            }
+        }
+        Aggregate aggregate = Aggregate.newBuilder()
+                .addKeyColumns(0)
+                .addCalls(RandomRows.createCall(AggregateFunction.SUM, types, List.of(1)))
+                .addCalls(RandomRows.createCall(AggregateFunction.AVG, types, List.of(1)))
+                .build();
+        OperatorHarness harness = new OperatorHarness(spillDirectory, LARGE_MEMORY_BYTES, random);
+
+        List<List<Object>> results = runComplete(harness, types, aggregate, rows, -1);
+
+        Map<List<Object>, List<List<Object>>> groups = groupRows(rows, List.of(0));
+        assertThat(results).hasSize(groups.size());
+        for (List<Object> result : results) {
+            ReferenceAggregates.assertResult(aggregate.getCalls(0), groups.get(result.subList(0, 1)), result.get(1));
+            ReferenceAggregates.assertResult(aggregate.getCalls(1), groups.get(result.subList(0, 1)), result.get(2));
+        }
+    }
+
     @Test
     void rejectsDecimalSumOverflow() {
         List<DataType> types = List.of(DataType.DECIMAL);

@@ -42,7 +42,7 @@ class WindowOperatorsTest {
     }
 
     static IntStream provideFewSeeds() {
-        return provideSeeds().filter(seed -> seed % 16 == 0);
+        return provideSeeds().filter(seed -> seed % 20 == 0);
     }
 
     @ParameterizedTest
@@ -78,8 +78,21 @@ class WindowOperatorsTest {
     @MethodSource("provideFewSeeds")
     void givesIdenticalResultsForManyBatchesInLimitedMemory(int seed) {
         Random random = new Random(seed * 7919L);
-        List<List<Object>> rows = createRows(random, 30_000);
+        List<List<Object>> rows = createRows(random, 22_000);
         Window.Builder builder = createWindow(random).toBuilder();
+        // Every other seed has partitions above the row limit, and every kind of call that its order allows.
+        if (seed % 40 == 0) {
+            List<Integer> orderColumns = seed % 80 == 0 ? List.of(RandomRows.SMALL_INTEGER) : List.of(UNIQUE_COLUMN);
+            builder.clear()
+                    .addPartitionColumns(RandomRows.FLAG)
+                    .addOrderKeys(SortKey.newBuilder().setColumn(orderColumns.getFirst()));
+            rows = rows.stream()
+                    .map(row -> replaceValue(row, RandomRows.FLAG, random.nextInt(8) != 0))
+                    .toList();
+            Stream.generate(() -> createCall(random, orderColumns))
+                    .limit(seed % 80 == 0 ? 24 : 60)
+                    .forEach(builder::addCalls);
+        }
         // The frames of percentiles and DISTINCT take quadratic time.
         List<WindowCall> calls = builder.getCallsList().stream()
                 .filter(call -> !call.getAggregate().getDistinct())
@@ -162,6 +175,12 @@ class WindowOperatorsTest {
                     .toList());
         }
         return rows;
+    }
+
+    private static List<Object> replaceValue(List<Object> row, int column, Object value) {
+        List<Object> copy = new ArrayList<>(row);
+        copy.set(column, value);
+        return copy;
     }
 
     private static Window createWindow(Random random) {
