@@ -115,6 +115,31 @@ class WindowOperatorsTest {
     }
 
     @Test
+    void shiftsValuesAcrossBlocksThatAreNotInMemory() {
+        Random random = new Random(2);
+        List<List<Object>> rows = createRows(random, 16_000).stream()
+                .map(row -> replaceValue(
+                        row, RandomRows.SMALL_INTEGER, random.nextInt(900) == 0 ? row.get(UNIQUE_COLUMN) : null))
+                .toList();
+        Window.Builder window =
+                Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(UNIQUE_COLUMN));
+        for (WindowCall.Kind kind : List.of(WindowCall.Kind.LAG, WindowCall.Kind.LEAD)) {
+            for (int distance : List.of(1, 3, 5000)) {
+                WindowCall.Builder call = WindowCall.newBuilder().setKind(kind).setConstant(distance);
+                window.addCalls(call.clone().addArgumentColumns(UNIQUE_COLUMN));
+                window.addCalls(
+                        call.addArgumentColumns(RandomRows.SMALL_INTEGER).setIgnoreNulls(true));
+            }
+        }
+
+        List<List<Object>> expected =
+                runWindow(new OperatorHarness(spillDirectory, 1L << 30, random), window.build(), rows, -1);
+
+        assertThat(runWindow(new OperatorHarness(spillDirectory, 2 << 20, random), window.build(), rows, -1))
+                .isEqualTo(expected);
+    }
+
+    @Test
     void spillsLargePartitionAndNamesTheLimitThatOneFrameExceeds() {
         Random random = new Random(1);
         List<List<Object>> rows = createRows(random, 30_000);
