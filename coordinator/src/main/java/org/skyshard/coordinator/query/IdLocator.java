@@ -159,6 +159,7 @@ final class IdLocator {
             health.recordRequest();
             Futures.addCallback(
                     ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(worker, Lane.INTERACTIVE))
+                            .withExecutor(MoreExecutors.directExecutor())
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                             .locateIds(request.build()),
                     new FutureCallback<>() {

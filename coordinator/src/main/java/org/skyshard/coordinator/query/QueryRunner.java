@@ -1,13 +1,12 @@
 package org.skyshard.coordinator.query;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
-import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -42,6 +41,9 @@ public final class QueryRunner {
     private final AdmissionQueue admission;
     private final SchedulerSettings settings;
     private final ChunkSelector chunkSelector;
+    /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
+    private final Semaphore scanStepPermits;
+
     private final LongAdder interactiveCount;
     private final LongAdder scanCount;
 
@@ -58,6 +60,8 @@ public final class QueryRunner {
         this.attachedTables = attachedTables;
         this.leases = leases;
         this.admission = admission;
+        this.scanStepPermits =
+                new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
         this.settings = readSettings(runtime.getConfiguration().settings());
         this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings));
         this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
@@ -160,7 +164,7 @@ public final class QueryRunner {
 
         private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
             observer.handleAdmitted();
-            PinnedRelease release = query.release();
+
             RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor);
             QuerySpecification specification = new QuerySpecification(
                     key,
@@ -168,13 +172,12 @@ public final class QueryRunner {
                     query.releaseName(),
                     query.getManifestHash(),
                     stageChunks,
-                    chunk ->
-                            release == null ? List.of() : release.getPlacement().getReplicas(chunk),
+                    new PlacedReplicas(query),
                     interactive);
             QueryExecution execution = new QueryExecution(specification, settings, environment, snapshot);
             try {
                 for (int lostResultCount = 0; ; lostResultCount++) {
-                    processEvents(execution, environment, interactive ? INTERACTIVE_TICK_NANOS : SCAN_TICK_NANOS);
+                    processEvents(execution, environment, interactive);
                     try {
                         QueryOutput output = query.mode() == PlannedQuery.Mode.EXECUTE
                                 ? QueryOutput.create(query, execution.getResult())
@@ -196,22 +199,43 @@ public final class QueryRunner {
             }
         }
 
-        private void processEvents(QueryExecution execution, RpcEnvironment environment, long tickNanos)
+        private void processEvents(QueryExecution execution, RpcEnvironment environment, boolean interactive)
                 throws InterruptedException {
-            execution.advance();
+            long tickNanos = interactive ? INTERACTIVE_TICK_NANOS : SCAN_TICK_NANOS;
+            runStep(interactive, execution::advance);
             long tickDeadline = System.nanoTime() + tickNanos;
             while (!execution.isComplete()) {
                 Notification notification = environment.pollNotification(tickDeadline - System.nanoTime());
                 if (notification != null) {
-                    deliverNotification(execution, notification);
+                    runStep(interactive, () -> deliverNotifications(execution, environment, notification));
                 }
                 // Queued events go first, since they may be what a deadline waits for.
                 if (notification == null || System.nanoTime() - tickDeadline > SCAN_TICK_NANOS * 4) {
-                    execution.advance();
-                    observer.handleProgress(execution);
+                    runStep(interactive, () -> {
+                        execution.advance();
+                        observer.handleProgress(execution);
+                    });
                     tickDeadline = System.nanoTime() + tickNanos;
                 }
             }
+        }
+
+        private void runStep(boolean interactive, Runnable step) throws InterruptedException {
+            if (interactive) {
+                step.run();
+                return;
+            }
+            scanStepPermits.acquire();
+            try {
+                step.run();
+            } finally {
+                scanStepPermits.release();
+            }
+        }
+
+        private void deliverNotifications(QueryExecution execution, RpcEnvironment environment, Notification first) {
+            deliverNotification(execution, first);
+            environment.drainNotifications().forEach(notification -> deliverNotification(execution, notification));
         }
 
         private void deliverNotification(QueryExecution execution, Notification notification) {

@@ -1,7 +1,9 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +42,12 @@ final class RpcEnvironment implements SchedulerEnvironment {
     @Nullable
     Notification pollNotification(long timeoutNanos) throws InterruptedException {
         return notifications.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    }
+
+    List<Notification> drainNotifications() {
+        List<Notification> drained = new ArrayList<>();
+        notifications.drainTo(drained);
+        return drained;
     }
 
     @Override
@@ -93,14 +101,16 @@ final class RpcEnvironment implements SchedulerEnvironment {
         Optional<NodeInfo> node = runtime.getMembership().findNode(task.getNodeId());
         if (node.isEmpty()) {
             call.onCompleted();
-        } else if (request.getInteractive()) {
-            health.recordRequest();
-            TaskServiceGrpc.newStub(runtime.getChannels().getChannel(node.get(), Lane.INTERACTIVE))
-                    .executeTask(request, call);
-        } else {
-            TaskServiceGrpc.newStub(runtime.getChannels().getChannel(node.get(), Lane.BULK))
-                    .executeTask(request, call);
+            return call::cancel;
         }
+        if (request.getInteractive()) {
+            health.recordRequest();
+        }
+        // The callbacks only enqueue, so they run on the network thread.
+        TaskServiceGrpc.newStub(runtime.getChannels()
+                        .getChannel(node.get(), request.getInteractive() ? Lane.INTERACTIVE : Lane.BULK))
+                .withExecutor(MoreExecutors.directExecutor())
+                .executeTask(request, call);
         return call::cancel;
     }
 

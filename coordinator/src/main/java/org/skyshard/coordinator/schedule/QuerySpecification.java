@@ -1,8 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
-import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.plan.QueryPlan;
 
@@ -10,7 +8,6 @@ import org.skyshard.plan.QueryPlan;
  * What one execution runs.
  *
  * @param stageChunks by stage ID, for each stage of kind CHUNKS
- * @param chunkReplicas a chunk's workers, in the order of preference that all coordinators share
  */
 public record QuerySpecification(
         QueryKey key,
@@ -18,5 +15,5 @@ public record QuerySpecification(
         String releaseName,
         String manifestHash,
         Map<Integer, StageChunks> stageChunks,
-        IntFunction<List<String>> chunkReplicas,
+        ChunkReplicas replicas,
         boolean interactive) {}

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
 import org.skyshard.exchange.UnitSets;
@@ -15,8 +16,8 @@ final class TaskDispatcher {
     private static final int PROBED_CHUNK_COUNT = 4;
 
     private static final int MAXIMUM_INTERACTIVE_CHUNK_COUNT = 64;
-    private static final int YIELD_CANDIDATE_COUNT = 32;
-    private static final int YIELD_REQUEST_COUNT = 2;
+    private static final long MINIMUM_YIELD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int YIELD_REQUEST_COUNT = 3;
 
     private final QuerySpecification query;
     private final SchedulerSettings settings;
@@ -105,31 +106,31 @@ final class TaskDispatcher {
         }
     }
 
-    /** Asks the workers that are furthest behind to yield chunks that the idle worker also holds. */
+    /** Asks the idle worker's peers that are furthest behind to yield chunks that it also holds. */
     void requestYields(StageExecution stage, String idleWorkerId) {
+        if (stage.tasks.stream().allMatch(task -> environment.getNanos() - task.startNanos < MINIMUM_YIELD_AGE_NANOS)) {
+            return;
+        }
+        RoaringBitmap heldChunks = assigner.getUsableChunks(stage, idleWorkerId);
         List<Task> tasks = stage.tasks.stream()
-                .filter(task -> !task.getNodeId().equals(idleWorkerId) && task.remainingUnits.getCardinality() > 1)
+                .filter(task -> !task.getNodeId().equals(idleWorkerId)
+                        && RoaringBitmap.intersects(task.remainingUnits, heldChunks))
                 .collect(Comparators.greatest(
-                        YIELD_CANDIDATE_COUNT, Comparator.comparingInt(task -> task.remainingUnits.getCardinality())));
-        int requestCount = 0;
-        for (int i = 0; i < tasks.size() && requestCount < YIELD_REQUEST_COUNT; i++) {
-            RoaringBitmap chunks = assigner.selectChunks(stage, tasks.get(i).remainingUnits, idleWorkerId);
-            if (!chunks.isEmpty()) {
-                requestCount++;
-                environment.requestYield(
-                        tasks.get(i).getNodeId(),
-                        YieldRequest.newBuilder()
-                                .setManifestHash(query.manifestHash())
-                                .setSuccessorId(idleWorkerId)
-                                .setChunks(UnitSets.encode(chunks))
-                                .build());
-            }
+                        YIELD_REQUEST_COUNT, Comparator.comparingInt(task -> task.remainingUnits.getCardinality())));
+        for (Task task : tasks) {
+            environment.requestYield(
+                    task.getNodeId(),
+                    YieldRequest.newBuilder()
+                            .setManifestHash(query.manifestHash())
+                            .setSuccessorId(idleWorkerId)
+                            .setChunks(UnitSets.encode(RoaringBitmap.and(task.remainingUnits, heldChunks)))
+                            .build());
         }
     }
 
     /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
     void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
-        RoaringBitmap transferred = assigner.selectChunks(stage, chunks, successorId);
+        RoaringBitmap transferred = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, successorId));
         if (environment.isReachable(successorId) && !transferred.isEmpty()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);

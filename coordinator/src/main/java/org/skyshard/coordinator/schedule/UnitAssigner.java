@@ -34,24 +34,16 @@ final class UnitAssigner {
         int offset = query.key().getId().hashCode() + stage.id;
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
-                    ? findNode(stage, unit, query.chunkReplicas().apply(unit), 0, isAllowed)
+                    ? findNode(stage, unit, query.replicas().getWorkers(unit), 0, isAllowed)
                     : findNode(stage, unit, candidates, offset + unit, isAllowed);
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
         return new Assignment(unitsByNode, unassignedUnits);
     }
 
-    /** Returns the chunks among {@code units} that the worker can run. */
-    RoaringBitmap selectChunks(StageExecution stage, RoaringBitmap units, String workerId) {
-        RoaringBitmap selected = new RoaringBitmap();
-        units.forEach((int unit) -> {
-            if (query.chunkReplicas().apply(unit).contains(workerId)
-                    && !stage.failures.isExcluded(workerId, unit)
-                    && !stage.failures.isAvoided(workerId, unit)) {
-                selected.add(unit);
-            }
-        });
-        return selected;
+    /** Returns the chunks of the release of which the worker has a replica that has not failed this stage. */
+    RoaringBitmap getUsableChunks(StageExecution stage, String workerId) {
+        return stage.failures.removeFailedUnits(workerId, query.replicas().getChunks(workerId));
     }
 
     private List<String> getCandidates(StageExecution stage) {

@@ -39,6 +39,13 @@ final class UnitFailures {
         return units != null && units.contains(unit);
     }
 
+    /** Returns the units for which the node is neither excluded nor avoided. */
+    RoaringBitmap removeFailedUnits(String nodeId, RoaringBitmap units) {
+        RoaringBitmap remaining = RoaringBitmap.andNot(units, excludedUnits.getOrDefault(nodeId, new RoaringBitmap()));
+        remaining.andNot(avoidedUnits.getOrDefault(nodeId, new RoaringBitmap()));
+        return remaining;
+    }
+
     void clearExclusions() {
         excludedUnits.clear();
     }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.schedule.ChunkReplicas;
 import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.UnitSets;
@@ -104,7 +105,19 @@ final class Simulation {
                 "dr1",
                 "hash",
                 Map.of(0, new StageChunks(RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0)),
-                replicas::get,
+                new ChunkReplicas() {
+                    @Override
+                    public List<String> getWorkers(int chunk) {
+                        return replicas.get(chunk);
+                    }
+
+                    @Override
+                    public RoaringBitmap getChunks(String workerId) {
+                        return RoaringBitmap.bitmapOf(IntStream.range(0, CHUNK_COUNT)
+                                .filter(chunk -> replicas.get(chunk).contains(workerId))
+                                .toArray());
+                    }
+                },
                 interactive);
     }
 

@@ -1,0 +1,38 @@
+package org.skyshard.coordinator.query;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.coordinator.schedule.ChunkReplicas;
+
+/** The replicas in the newest placement of a query's release. */
+record PlacedReplicas(PreparedQuery query) implements ChunkReplicas {
+    private static final LoadingCache<Placement, Map<String, RoaringBitmap>> UNITS_BY_WORKER =
+            Caffeine.newBuilder().weakKeys().build(PlacedReplicas::invertPlacement);
+
+    @Override
+    public List<String> getWorkers(int chunk) {
+        return query.getPinnedRelease().getPlacement().getReplicas(chunk);
+    }
+
+    @Override
+    public RoaringBitmap getChunks(String workerId) {
+        return UNITS_BY_WORKER.get(query.getPinnedRelease().getPlacement()).getOrDefault(workerId, new RoaringBitmap());
+    }
+
+    private static Map<String, RoaringBitmap> invertPlacement(Placement placement) {
+        Map<String, RoaringBitmap> unitsByWorker = new HashMap<>();
+        for (int unit = 0; unit < placement.getUnitCount(); unit++) {
+            for (String workerId : placement.getReplicas(unit)) {
+                unitsByWorker
+                        .computeIfAbsent(workerId, _ -> new RoaringBitmap())
+                        .add(unit);
+            }
+        }
+        return unitsByWorker;
+    }
+}
