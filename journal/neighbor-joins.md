@@ -47,5 +47,12 @@ The first interface pushed each query's filtered right rows into its own build. 
 input's filters and projections are instead evaluated over the chunk's stored row numbers, a filter is a bitmap tested on each
 pair, and columns are shared by expression.
 
-In the survey day on a sparse sky, the eight neighbor queries together take under 3% of the CPU time, so the remaining 100 ns of
-a lone query on a sparse sky (index and search) was left.
+## Knowing who else will come
+In a real pass the first join to reach a chunk saw no other and searched alone, and every later join with a larger radius
+repeated the shared search. Each join now carries the count and largest radius that it saw in its previous chunk. For the survey
+day's eight neighbor queries on 200,000 objects, two side-by-side runs went from 272 to 249 and from 210 to 146 ns per object for
+all eight. A join that expects to be alone indexes only its filtered rows; the benchmark's filters are too weak for that to show
+above the noise.
+
+Alone, those queries take 50-90 ns per object with decoding. A simplified zone join in DuckDB, with no distance computed, took 304
+on one thread. The eight together are under 3% of the survey day's CPU time on a sparse sky, so the rest was left.

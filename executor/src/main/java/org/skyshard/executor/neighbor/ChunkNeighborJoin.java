@@ -18,6 +18,8 @@ public final class ChunkNeighborJoin implements Operator {
     private final Supplier<ChunkData> currentChunk;
     private final Operator downstream;
     private final PairEmitter emitter;
+    private JoinRegistry registry = new JoinRegistry();
+    private JoinRegistry.Demand previousDemand = JoinRegistry.Demand.NONE;
     private @Nullable JoinTable table;
     private JoinTable.@Nullable PairFinder finder;
 
@@ -41,11 +43,15 @@ public final class ChunkNeighborJoin implements Operator {
             NeighborJoin join = node.getNeighborJoin();
             PlanNode right = node.getInputs(1);
             ChunkRelation relation = new ChunkRelation(currentChunk.get(), right);
+            registry = relation.getRegistry(right, join.getRightRa());
+            registry.registerJoin(node, previousDemand);
+            boolean shared = registry.getExpected().joinCount() > 1;
             table = new NeighborTable(
                     join,
                     index -> relation.getColumn(right, index),
-                    relation.getIndex(right, join.getRightRa(), join.getRightDec()),
-                    relation.getSelectedRows(right));
+                    relation.getIndex(right, join.getRightRa(), join.getRightDec(), shared),
+                    relation.getSelectedRows(right),
+                    registry);
             finder = table.createFinder();
         }
         emitter.joinBatch(batch, table, finder);
@@ -53,6 +59,7 @@ public final class ChunkNeighborJoin implements Operator {
 
     @Override
     public void finishUnit() {
+        previousDemand = registry.getObserved();
         close();
         downstream.finishUnit();
     }

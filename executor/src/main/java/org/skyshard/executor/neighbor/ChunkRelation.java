@@ -44,7 +44,10 @@ final class ChunkRelation {
 
     private record SelectionKey(PlanNode filter) {}
 
-    private record IndexKey(ColumnKey ra, ColumnKey dec) {}
+    private record IndexKey(
+            ColumnKey ra, ColumnKey dec, @Nullable PlanNode filteredRows) {}
+
+    private record RegistryKey(ColumnKey ra) {}
 
     ChunkRelation(ChunkData chunk, PlanNode root) {
         this.chunk = chunk;
@@ -70,15 +73,23 @@ final class ChunkRelation {
         return node.hasScan() ? null : getSelectedRows(node.getInputs(0));
     }
 
-    NeighborIndex getIndex(PlanNode node, int raColumn, int decColumn) {
-        IndexKey key = new IndexKey(resolveColumn(node, raColumn), resolveColumn(node, decColumn));
+    /** Returns an index of the node's rows; if {@code shared}, one of all rows, which serves other filters too. */
+    NeighborIndex getIndex(PlanNode node, int raColumn, int decColumn, boolean shared) {
+        long[] indexedRows = shared ? null : getSelectedRows(node);
+        IndexKey key = new IndexKey(
+                resolveColumn(node, raColumn), resolveColumn(node, decColumn), indexedRows == null ? null : node);
         return getShared(
                 key,
                 NeighborIndex.class,
                 () -> new NeighborIndex(
                         ((DoubleColumn) getColumn(key.ra())).values(),
                         ((DoubleColumn) getColumn(key.dec())).values(),
-                        rowCount));
+                        rowCount,
+                        indexedRows));
+    }
+
+    JoinRegistry getRegistry(PlanNode node, int raColumn) {
+        return chunk.getShared(new RegistryKey(resolveColumn(node, raColumn)), JoinRegistry.class, JoinRegistry::new);
     }
 
     private static ColumnKey resolveColumn(PlanNode node, int index) {

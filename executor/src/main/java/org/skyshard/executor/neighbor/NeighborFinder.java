@@ -21,6 +21,7 @@ final class NeighborFinder implements JoinTable.PairFinder {
 
     private final NeighborJoin join;
     private final NeighborIndex index;
+    private final JoinRegistry registry;
     private final long @Nullable [] selectedRightRows;
     private final @Nullable ExpressionEvaluator radiusEvaluator;
     /** NaN if the radius is NULL or varies. */
@@ -31,16 +32,14 @@ final class NeighborFinder implements JoinTable.PairFinder {
     private int[] keptLeftRows = {};
     private int[] keptRightRows = {};
 
-    NeighborFinder(NeighborJoin join, NeighborIndex index, long @Nullable [] selectedRightRows) {
+    NeighborFinder(NeighborJoin join, NeighborIndex index, long @Nullable [] selectedRightRows, JoinRegistry registry) {
+        this.registry = registry;
         this.join = join;
         this.index = index;
         this.selectedRightRows = selectedRightRows;
         Literal literal = join.getRadius().getLiteral();
         radiusEvaluator = join.getRadius().hasLiteral() ? null : new ExpressionEvaluator(join.getRadius());
         constantRadius = literal.hasDoubleValue() ? literal.getDoubleValue() : Double.NaN;
-        if (constantRadius >= 0) {
-            index.registerJoin(join, Math.min(constantRadius, 180));
-        }
     }
 
     @Override
@@ -110,10 +109,11 @@ final class NeighborFinder implements JoinTable.PairFinder {
 
     /** Returns the batch's shared pairs, or null if searching around the selected rows is likely to cost less. */
     private @Nullable BatchCandidates findSharedCandidates(RowBatch left, double[] ra, double[] dec) {
+        JoinRegistry.Demand demand = registry.getExpected();
         Object raKey = left.getColumnKey(join.getLeftRa());
         Object decKey = left.getColumnKey(join.getLeftDec());
         if (!(constantRadius >= 0 && constantRadius <= 180)
-                || index.getJoinCount() < 2
+                || demand.joinCount() < 2
                 || raKey == null
                 || decKey == null
                 || !left.isFullyDefined(join.getLeftRa())
@@ -130,10 +130,9 @@ final class NeighborFinder implements JoinTable.PairFinder {
             return shared.right.count < ownCost ? shared : null;
         }
         double radius =
-                Math.min(index.getLargestRadius(), Math.sqrt(MAXIMUM_SHARED_PAIRS_PER_ROW / pairsPerSquareDegree));
+                Math.min(demand.largestRadius(), Math.sqrt(MAXIMUM_SHARED_PAIRS_PER_ROW / pairsPerSquareDegree));
         boolean worthwhile = radius >= constantRadius
-                && left.getRowCount() * estimateSearchCost(pairsPerSquareDegree, radius)
-                        < ownCost * index.getJoinCount();
+                && left.getRowCount() * estimateSearchCost(pairsPerSquareDegree, radius) < ownCost * demand.joinCount();
         return worthwhile && shared.findPairs(index, ra, dec, left.getRowCount(), radius) ? shared : null;
     }
 

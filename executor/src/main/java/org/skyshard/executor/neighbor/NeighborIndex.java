@@ -3,12 +3,11 @@ package org.skyshard.executor.neighbor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.sky.DegreeMath;
 import org.skyshard.common.sky.Sphere;
-import org.skyshard.plan.NeighborJoin;
+import org.skyshard.executor.operator.RowSelection;
 
 /**
  * Finds the rows near a position. It builds a grid on first use, with cells that suit the density, and another only for
@@ -27,19 +26,21 @@ final class NeighborIndex {
     private final int[] irregularRows;
 
     private final List<PositionGrid> grids = new ArrayList<>();
-    private final Set<NeighborJoin> registeredJoins = new HashSet<>();
-    private volatile int joinCount;
-    private volatile double largestRadius;
 
-    /** NaN is NULL. The arrays must not change. */
-    NeighborIndex(double[] ra, double[] dec, int rowCount) {
+    /** NaN is NULL. The arrays must not change. Rows outside the bitmap {@code indexedRows}, if any, may be missed. */
+    NeighborIndex(double[] ra, double[] dec, int rowCount, long @Nullable [] indexedRows) {
         this.ra = ra;
         this.dec = dec;
         this.rowCount = rowCount;
         int[] rows = new int[rowCount];
         int regularCount = 0;
         int irregularStart = rowCount;
-        for (int row = 0; row < rowCount; row++) {
+        RowSelection selection = indexedRows == null
+                ? RowSelection.createAll(rowCount)
+                : new RowSelection().setBitmap(indexedRows, rowCount);
+        int[] selectedRows = selection.getRows();
+        for (int position = 0; position < selection.getCount(); position++) {
+            int row = selectedRows[position];
             if (isRegular(ra[row], dec[row])) {
                 rows[regularCount++] = row;
             } else if (Double.isFinite(ra[row]) && Double.isFinite(dec[row])) {
@@ -60,21 +61,6 @@ final class NeighborIndex {
         return radius <= MAXIMUM_RADIUS_IN_CELLS * grid.getCellDegrees()
                 && (grid.getCrowding() <= MAXIMUM_CROWDING
                         || grid.getCellDegrees() <= 2 * Math.max(radius, PositionGrid.MINIMUM_CELL_DEGREES));
-    }
-
-    /** Records a join with a constant radius, so that the joins can search once at their largest radius. */
-    synchronized void registerJoin(NeighborJoin join, double radius) {
-        registeredJoins.add(join);
-        joinCount = registeredJoins.size();
-        largestRadius = Math.max(largestRadius, radius);
-    }
-
-    int getJoinCount() {
-        return joinCount;
-    }
-
-    double getLargestRadius() {
-        return largestRadius;
     }
 
     /** Returns a suitable grid for a radius in [0, 180]. */

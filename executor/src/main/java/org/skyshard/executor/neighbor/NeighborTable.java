@@ -13,11 +13,17 @@ public final class NeighborTable implements JoinTable {
     private final NeighborJoin join;
     private final IntFunction<ColumnVector> columns;
     private final NeighborIndex index;
+    private final JoinRegistry registry;
     private final long @Nullable [] selectedRows;
 
     /** Only the rows in the bitmap {@code selectedRows} match; all of them if it is null. */
     NeighborTable(
-            NeighborJoin join, IntFunction<ColumnVector> columns, NeighborIndex index, long @Nullable [] selectedRows) {
+            NeighborJoin join,
+            IntFunction<ColumnVector> columns,
+            NeighborIndex index,
+            long @Nullable [] selectedRows,
+            JoinRegistry registry) {
+        this.registry = registry;
         this.join = join;
         this.columns = columns;
         this.index = index;
@@ -27,7 +33,8 @@ public final class NeighborTable implements JoinTable {
     public static JoinTable create(NeighborJoin join, Batch rows) {
         double[] ra = ((DoubleColumn) rows.getColumn(join.getRightRa())).values();
         double[] dec = ((DoubleColumn) rows.getColumn(join.getRightDec())).values();
-        return new NeighborTable(join, rows::getColumn, new NeighborIndex(ra, dec, rows.rowCount()), null);
+        return new NeighborTable(
+                join, rows::getColumn, new NeighborIndex(ra, dec, rows.rowCount(), null), null, new JoinRegistry());
     }
 
     @Override
@@ -37,6 +44,6 @@ public final class NeighborTable implements JoinTable {
 
     @Override
     public PairFinder createFinder() {
-        return new NeighborFinder(join, index, selectedRows);
+        return new NeighborFinder(join, index, selectedRows, registry);
     }
 }

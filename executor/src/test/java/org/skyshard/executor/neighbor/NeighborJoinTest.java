@@ -129,8 +129,9 @@ class NeighborJoinTest {
                         collector.takeRows());
             }
             assertThat(chunk.values().values())
-                    .filteredOn(holder -> ((Supplier<?>) holder).get() instanceof NeighborIndex)
-                    .hasSize(1);
+                    .as("one index for the first join, which is alone so far, and one for the others")
+                    .filteredOn(value -> value instanceof Supplier<?> holder && holder.get() instanceof NeighborIndex)
+                    .hasSize(2);
             sharedBatchCount += (int) batchValues.values().stream()
                     .filter(pairs -> ((BatchCandidates) pairs).coversRadius(0))
                     .count();

@@ -32,6 +32,12 @@ final class AggregateGenerator {
             Term term = columns.isEmpty() || key.pickChance(35)
                     ? generator.subqueries.runWithoutSubqueries(() -> expressions.generateKey(key, scope, 2))
                     : key.pickElement(columns);
+            List<Term> measurements = scope.findTerms(column -> column.kind() == Kind.DOUBLE
+                    && column.exact()
+                    && !column.domain().isEmpty());
+            if (!measurements.isEmpty() && key.pickChance(15)) {
+                term = generateBin(key, key.pickElement(measurements));
+            }
             keys.putIfAbsent(DualSql.renderForReference(term.sql()), term);
         }
         return List.copyOf(keys.values());
@@ -52,6 +58,18 @@ final class AggregateGenerator {
     static String generateDirection(Choices choices) {
         return choices.pickText("", " DESC", " ASC")
                 + choices.pickText("{@ NULLS LAST}", "{@ NULLS LAST}", " NULLS FIRST", " NULLS LAST");
+    }
+
+    /** Returns a histogram's key, for which the executor has its own kernels. */
+    private static Term generateBin(Choices choices, Term value) {
+        String scaled = value
+                + choices.pickText(" * ", " / ")
+                + DualSql.createLiteral(choices.pickElement(List.of(2.0, 0.1, 7.3, 1000.0)));
+        return new Term(
+                Kind.DOUBLE,
+                choices.pickText("FLOOR(", "FLOOR(", "{@ref_}ROUND(") + scaled + ")",
+                value.magnitude() * 1000 + 1,
+                true);
     }
 
     private Term generateCall(Choices choices, Scope scope, String over) {
