@@ -72,9 +72,10 @@ public final class JobManager implements JobService, AutoCloseable {
         this.context = new JobContext(runtime, store, files, clock, preparer, runner, leases, fetcher);
         this.retention = settings.getDuration("job.retention", Duration.ofDays(7));
         this.supervisor = new JobSupervisor(context);
-        this.sweeper = new JobSweeper(context);
-        this.sweeping = new PeriodicTask(
-                "job sweep", settings.getDuration("job.sweep_interval", Duration.ofSeconds(15)), sweeper::sweepJobs);
+        Duration sweepInterval = settings.getDuration("job.sweep_interval", Duration.ofSeconds(15));
+        Duration verificationInterval = settings.getDuration("job.verification_interval", Duration.ofMinutes(30));
+        this.sweeper = new JobSweeper(context, Math.max(1, verificationInterval.dividedBy(sweepInterval)));
+        this.sweeping = new PeriodicTask("job sweep", sweepInterval, sweeper::sweepJobs);
     }
 
     public void start() {

@@ -16,14 +16,17 @@ final class JobSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(JobSweeper.class);
     /** How long a tombstone waits for a worker that holds its files and is down. */
     private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
-    /** Files whose holders are all registered are verified only once in this many sweeps. */
-    private static final int SWEEPS_PER_VERIFICATION = 120;
 
     private final JobContext context;
+    /** Files whose holders are all registered are verified only once in this many sweeps. */
+    private final long sweepsPerVerification;
+
+    private List<String> sweptCoordinators = List.of();
     private Set<String> sweptWorkers = Set.of();
     private int sweepCount;
 
-    JobSweeper(JobContext context) {
+    JobSweeper(JobContext context, long sweepsPerVerification) {
+        this.sweepsPerVerification = sweepsPerVerification;
         this.context = context;
     }
 
@@ -34,6 +37,11 @@ final class JobSweeper {
         int localIndex = coordinators.indexOf(context.runtime().getLocalNode().id());
         if (localIndex < 0) {
             return;
+        }
+        if (!coordinators.equals(sweptCoordinators)) {
+            // The share has changed, and its former sweeper may have missed a worker's restart.
+            sweptCoordinators = coordinators;
+            sweptWorkers = Set.of();
         }
         Set<String> workers = context.runtime().getMembership().getWorkers().stream()
                 .map(JobContext::getOwnerName)
@@ -50,7 +58,7 @@ final class JobSweeper {
                 if (Math.floorMod(minutePath.hashCode(), coordinators.size()) == localIndex) {
                     complete &= sweepDirectory(
                             minutePath,
-                            Math.floorMod(minutePath.hashCode() / 8 + sweepCount, SWEEPS_PER_VERIFICATION) == 0
+                            Math.floorMod(minutePath.hashCode() / 8 + sweepCount, sweepsPerVerification) == 0
                                     ? Set.of()
                                     : unchangedIds);
                 }

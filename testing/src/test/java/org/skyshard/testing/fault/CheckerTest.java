@@ -1,0 +1,209 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Adds one forbidden or permitted event at a time to a correct record. Times are in seconds. */
+class CheckerTest {
+    private static final Generations GENERATIONS = new Generations("r");
+    private static final List<Answer> ANSWERS = List.of(new Answer(1, 100), new Answer(1, 101), new Answer(1, 102));
+    private static final long SECOND = 1_000_000;
+
+    private final List<Event> events = new ArrayList<>();
+    private final List<Fault> faults = new ArrayList<>();
+
+    /** Generation 1 is published from 20 to 30 s and generation 2 from 60 to 61 s. The audit starts at 100 s. */
+    @BeforeEach
+    void createCorrectRecord() {
+        addEvent(0, 1, Request.Operation.PUBLISH, 0, Reply.SUCCESS);
+        addEvent(20, 30, Request.Operation.PUBLISH, 1, Reply.SUCCESS);
+        addEvent(40, 45, Request.Operation.DROP, 0, Reply.SUCCESS);
+        addEvent(60, 61, Request.Operation.PUBLISH, 2, Reply.SUCCESS);
+        addQuery(2, 3, createAnswer(0));
+        addJobEvent(4, Request.Operation.SUBMIT, Reply.createJob("job", ""));
+        addJobEvent(8, Request.Operation.STATUS, Reply.createJob("job", "COMPLETED"));
+        addJobEvent(101, Request.Operation.STATUS, Reply.createJob("job", "COMPLETED"));
+        addJobEvent(102, Request.Operation.RESULT, createAnswer(0));
+        assertRules();
+    }
+
+    private static Reply createAnswer(int generation) {
+        return Reply.createAnswer(GENERATIONS.getName(generation), ANSWERS.get(generation));
+    }
+
+    private static Answer computeAnswer(boolean ordered, String... values) {
+        Answer.Builder answer = new Answer.Builder(ordered);
+        Arrays.stream(values).forEach(value -> answer.addRow(Collections.singletonList(value)));
+        return answer.build();
+    }
+
+    private void addEvent(long start, long end, Request.Operation operation, int generation, Reply reply) {
+        events.add(new Event(start * SECOND, end * SECOND, new Request(operation, 0, 0, generation, ""), reply));
+    }
+
+    private void addQuery(long start, long end, Reply reply) {
+        addEvent(start, end, Request.Operation.QUERY, -1, reply);
+    }
+
+    private void addJobEvent(long time, Request.Operation operation, Reply reply) {
+        events.add(new Event(
+                time * SECOND,
+                time * SECOND + 1,
+                new Request(operation, 0, 0, -1, operation == Request.Operation.SUBMIT ? "" : "job"),
+                reply));
+    }
+
+    private void setFault(Fault.Kind kind, String nodeId) {
+        faults.clear();
+        faults.add(new Fault(kind, List.of(nodeId), 5 * SECOND, 10 * SECOND, ""));
+    }
+
+    private RunRecord createRecord() {
+        return new RunRecord(
+                new RunRecord.Summary(RunRecord.FORMAT_VERSION, GENERATIONS, "", 100 * SECOND),
+                List.of(new Query(Query.Kind.ID_LOOKUP, "SELECT 1", ANSWERS)),
+                events,
+                faults);
+    }
+
+    private void assertRules(Violation.Rule... expectedRules) {
+        assertThat(Checker.findViolations(createRecord(), false))
+                .extracting(Violation::rule)
+                .containsExactlyInAnyOrder(expectedRules);
+    }
+
+    @Test
+    void digestSeesValuesDuplicatesAndRequiredOrder() {
+        assertThat(computeAnswer(false, "1.50", "1.0E3")).isEqualTo(computeAnswer(false, "1000", "1.5"));
+        assertThat(computeAnswer(true, "1", "2")).isNotEqualTo(computeAnswer(true, "2", "1"));
+        assertThat(computeAnswer(false, "1", "1")).isNotEqualTo(computeAnswer(false, "2", "2"));
+        assertThat(computeAnswer(false, "9007199254740993")).isNotEqualTo(computeAnswer(false, "9007199254740992"));
+        assertThat(computeAnswer(false, "1", null)).isNotEqualTo(computeAnswer(false, "1", ""));
+    }
+
+    @Test
+    void findsWrongAndTruncatedAnswersEvenDuringAnOutage() {
+        setFault(Fault.Kind.EXTERNAL, "");
+        addQuery(6, 7, Reply.createAnswer("r_0", new Answer(1, 99)));
+        addQuery(6, 7, Reply.createError(Reply.TRUNCATED, ""));
+        assertRules(Violation.Rule.WRONG_ANSWER, Violation.Rule.PARTIAL_ANSWER);
+    }
+
+    @Test
+    void findsMislabeledAndUnpublishedReleases() {
+        addQuery(22, 23, Reply.createAnswer("r_0", ANSWERS.get(1)));
+        addQuery(10, 11, createAnswer(1));
+        addEvent(22, 23, Request.Operation.QUERY, 0, createAnswer(1));
+        assertRules(Violation.Rule.WRONG_RELEASE, Violation.Rule.WRONG_RELEASE, Violation.Rule.WRONG_RELEASE);
+    }
+
+    @Test
+    void findsOldReleaseOnceAClientHasSeenTheNewOne() {
+        addQuery(21, 23, createAnswer(1));
+        addQuery(22, 35, createAnswer(0));
+        assertRules();
+        addQuery(24, 25, createAnswer(0));
+        assertRules(Violation.Rule.STALE_RELEASE);
+    }
+
+    @Test
+    void findsOldReleaseAfterPublishAndOldDataAfterReload() {
+        addEvent(31, 32, Request.Operation.QUERY, 0, createAnswer(0));
+        assertRules();
+        addQuery(31, 32, createAnswer(0));
+        addEvent(62, 63, Request.Operation.QUERY, 0, createAnswer(0));
+        assertRules(Violation.Rule.STALE_RELEASE, Violation.Rule.STALE_RELEASE);
+    }
+
+    @Test
+    void findsJobThatIsBrieflyUnknown() {
+        addJobEvent(6, Request.Operation.STATUS, Reply.createError("NOT_FOUND", ""));
+        assertRules(Violation.Rule.LOST_JOB, Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void findsJobThatNeverEnds() {
+        addJobEvent(50, Request.Operation.SUBMIT, Reply.createJob("other", ""));
+        assertRules(Violation.Rule.LOST_JOB);
+    }
+
+    @Test
+    void findsPhaseChangesAfterAFinalPhase() {
+        addJobEvent(9, Request.Operation.STATUS, Reply.createJob("job", "EXECUTING"));
+        assertRules(Violation.Rule.INVALID_PHASE);
+    }
+
+    @Test
+    void findsJobThatRunsAfterItsAbort() {
+        addJobEvent(5, Request.Operation.ABORT, Reply.SUCCESS);
+        addJobEvent(6, Request.Operation.STATUS, Reply.createJob("job", "EXECUTING"));
+        assertRules(Violation.Rule.INVALID_PHASE);
+    }
+
+    @Test
+    void findsResultThatChanges() {
+        addJobEvent(103, Request.Operation.RESULT, createAnswer(1));
+        assertRules(Violation.Rule.WRONG_ANSWER);
+    }
+
+    @Test
+    void findsResultThatBecomesUnreadable() {
+        events.removeLast();
+        addJobEvent(9, Request.Operation.RESULT, createAnswer(0));
+        addJobEvent(102, Request.Operation.RESULT, Reply.createError("UNAVAILABLE", ""));
+        assertRules(Violation.Rule.UNREADABLE_RESULT, Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void excusesALostConnectionOnlyForTheFaultyCoordinator() {
+        addQuery(6, 7, Reply.createError(Reply.NO_CONNECTION, ""));
+        setFault(Fault.Kind.KILL, "coordinator-1");
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
+        setFault(Fault.Kind.KILL, "coordinator-0");
+        assertRules();
+        addQuery(16, 17, Reply.createError(Reply.NO_CONNECTION, ""));
+        addQuery(6, 7, Reply.createError("INTERNAL", ""));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR, Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void excusesUnavailableChunksOnlyInAnOutageAndWithTheirNames() {
+        addQuery(6, 7, Reply.createError("CHUNKS_UNAVAILABLE", "chunks [1, 2]"));
+        setFault(Fault.Kind.KILL, "worker-0");
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
+        setFault(Fault.Kind.CLUSTER_RESTART, "");
+        assertRules();
+        addQuery(6, 7, Reply.createError("CHUNKS_UNAVAILABLE", "some chunks"));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void findsStalledReleaseAndMissingRepair() {
+        addEvent(70, 71, Request.Operation.DROP, 1, Reply.createJob("", "PENDING"));
+        faults.add(new Fault(Fault.Kind.EMPTY_DISK, List.of("worker-0"), 0, 1, "not repaired"));
+        assertRules(Violation.Rule.STALLED_RELEASE, Violation.Rule.NO_RECOVERY);
+    }
+
+    @Test
+    void findsOneSlowWindowAmongFastLookups() {
+        IntStream.range(0, 1000).forEach(_ -> addQuery(2, 3, createAnswer(0)));
+        assertThat(Checker.findViolations(createRecord(), true)).isEmpty();
+        addQuery(70, 73, createAnswer(2));
+        assertThat(Checker.findViolations(createRecord(), true))
+                .extracting(Violation::rule)
+                .containsExactly(Violation.Rule.SLOW_LOOKUPS);
+    }
+
+    @Test
+    void rejectsAnEmptyRecord() {
+        events.clear();
+        assertRules(Violation.Rule.NO_EVIDENCE, Violation.Rule.NO_EVIDENCE);
+    }
+}

@@ -1,0 +1,42 @@
+package org.skyshard.testing.fault;
+
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import picocli.CommandLine.Option;
+
+/** The data and the load of a run. The initial values suit two cores. */
+final class LoadSettings {
+    @Option(names = "--seed")
+    long seed = 1;
+
+    @Option(names = "--objects", description = "Objects in each release, with 12 detections each.")
+    long objectCount = 6000;
+
+    @Option(names = "--chunk-size")
+    long chunkBytes = 150_000;
+
+    @Option(names = "--lookup-rate", description = "ID lookups and cones per second.")
+    double lookupRate = 10;
+
+    @Option(names = "--scan-clients", description = "Clients of synchronous scans, and as many of jobs.")
+    int scanClientCount = 2;
+
+    @Option(names = "--load-files", description = "Load every second release from files, which all nodes must see.")
+    boolean loadsFiles;
+
+    LoadOptions createLoadOptions() {
+        return new LoadOptions(3, chunkBytes, null);
+    }
+
+    GenerateRequest createGenerateRequest(String name, int variant) {
+        return new GenerateRequest(
+                name,
+                objectCount,
+                seed * Generations.VARIANT_COUNT + variant,
+                12.0,
+                300,
+                0.01,
+                null,
+                createLoadOptions());
+    }
+}

@@ -1,0 +1,138 @@
+package org.skyshard.testing.fault;
+
+import com.google.common.hash.Hashing;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.skyshard.cluster.file.LocalFileStore;
+
+/** Reads and damages the data directories of a local cluster. Nodes may create and delete files meanwhile. */
+final class NodeDisks {
+    private static final int REPLICA_COUNT = 3;
+    private static final Pattern REPLICATED_FILE =
+            Pattern.compile("files/(releases/.*\\.parquet|jobs/[^/]+/result[^/]*/.*)");
+
+    /** A file's name within a data directory, and the checksum of its contents. */
+    record Replica(String name, int checksum) {}
+
+    private NodeDisks() {}
+
+    static List<Path> listFiles(Path directory) {
+        List<Path> files = new ArrayList<>();
+        for (File entry : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+            files.addAll(entry.isDirectory() ? listFiles(entry.toPath()) : List.of(entry.toPath()));
+        }
+        Collections.sort(files);
+        return files;
+    }
+
+    /** Keeps the directory itself, which may be a mount point. */
+    static void deleteContents(Path directory) throws IOException {
+        for (File entry : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+            LocalFileStore.deleteTree(entry.toPath());
+        }
+    }
+
+    static void replaceContents(Path source, Path destination) throws IOException {
+        deleteContents(destination);
+        for (Path file : listFiles(source)) {
+            Path copy = destination.resolve(source.relativize(file));
+            Files.createDirectories(copy.getParent());
+            Files.copy(file, copy);
+        }
+    }
+
+    /** Flips three bits in about a third of the files; within the first 64 KiB in a preallocated metadata log. */
+    static void flipBits(Path directory, Random random) throws IOException {
+        for (Path path : listFiles(directory)) {
+            long length = Math.min(
+                    path.toFile().length(),
+                    path.getFileName().toString().startsWith("log.") ? 1 << 16 : Long.MAX_VALUE);
+            if (random.nextInt(3) == 0 && length > 0) {
+                try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                    for (long position : random.longs(3, 0, length).toArray()) {
+                        ByteBuffer buffer = ByteBuffer.allocate(1);
+                        channel.read(buffer, position);
+                        channel.write(
+                                buffer.put(0, (byte) (buffer.get(0) ^ (1 << random.nextInt(8))))
+                                        .rewind(),
+                                position);
+                    }
+                } catch (NoSuchFileException _) {
+                    // The node has deleted it.
+                }
+            }
+        }
+    }
+
+    /** Writes {@code file} until its file system is full. */
+    static void fillDisk(Path file) throws IOException {
+        byte[] block = new byte[1 << 20];
+        try (OutputStream output = Files.newOutputStream(file)) {
+            while (file.toFile().getUsableSpace() > 0) {
+                output.write(block);
+            }
+        } catch (IOException failure) {
+            if (!failure.getMessage().contains("No space left")) {
+                throw failure;
+            }
+        }
+    }
+
+    /** Returns the chunk, index and result files that have all their replicas. */
+    static Set<Replica> listReplicatedFiles(List<Path> directories) {
+        Map<Replica, Integer> counts = countReplicas(directories);
+        counts.values().removeIf(count -> count < REPLICA_COUNT);
+        return counts.keySet();
+    }
+
+    /** Returns those of {@code files} that have neither all their replicas nor been deleted everywhere. */
+    static List<Replica> listDegradedFiles(Set<Replica> files, List<Path> directories) {
+        Map<Replica, Integer> counts = countReplicas(directories);
+        return files.stream()
+                .filter(file -> counts.getOrDefault(file, REPLICA_COUNT) < REPLICA_COUNT)
+                .toList();
+    }
+
+    private static Map<Replica, Integer> countReplicas(List<Path> directories) {
+        Map<Replica, Integer> counts = new HashMap<>();
+        for (Path directory : directories) {
+            for (Path file : listFiles(directory)) {
+                String name = directory.relativize(file).toString();
+                try {
+                    if (REPLICATED_FILE.matcher(name).matches()) {
+                        counts.merge(
+                                new Replica(
+                                        name,
+                                        Hashing.crc32c()
+                                                .hashBytes(Files.readAllBytes(file))
+                                                .asInt()),
+                                1,
+                                Integer::sum);
+                    }
+                } catch (NoSuchFileException _) {
+                    // The node has deleted it.
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            }
+        }
+        return counts;
+    }
+}

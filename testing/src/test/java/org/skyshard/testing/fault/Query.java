@@ -1,0 +1,27 @@
+package org.skyshard.testing.fault;
+
+import java.util.List;
+
+/**
+ * A query of the workload.
+ *
+ * @param sql has {@code @} before each table name
+ * @param answers the reference answer for each data variant
+ */
+record Query(Query.Kind kind, String sql, List<Answer> answers) {
+    enum Kind {
+        SCAN,
+        ID_LOOKUP,
+        CONE
+    }
+
+    /** An empty {@code release} selects the current release. */
+    String formatSql(String release) {
+        return sql.replace("@", release.isEmpty() ? "" : release + ".");
+    }
+
+    /** Whether the SQL fixes the row order: every final ORDER BY of the workload is a total order. */
+    static boolean hasRowOrder(String sql) {
+        return sql.lastIndexOf("ORDER BY") > sql.lastIndexOf(')');
+    }
+}

@@ -1,0 +1,138 @@
+package org.skyshard.testing.fault;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
+
+/** Sends requests to the coordinators, and appends each with its reply to the event file. Thread-safe; never retries. */
+final class RecordingClient implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+
+    private final List<TapClient> clients;
+    private final List<Query> queries;
+    private final Generations generations;
+    private final BufferedWriter writer;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Instant startTime = Instant.now();
+    private final long startNanos = System.nanoTime();
+
+    RecordingClient(List<String> urls, List<Query> queries, Generations generations, Path eventFile)
+            throws IOException {
+        this.clients = urls.stream().map(TapClient::new).toList();
+        this.queries = queries;
+        this.generations = generations;
+        this.writer = Files.newBufferedWriter(eventFile);
+    }
+
+    Instant getStartTime() {
+        return startTime;
+    }
+
+    long getMicros() {
+        return (System.nanoTime() - startNanos) / 1000;
+    }
+
+    int chooseCoordinator(Random random) {
+        return random.nextInt(clients.size());
+    }
+
+    /** Sends a query or a job operation. */
+    Reply sendRequest(Request request, long startMicros) {
+        return recordCall(request, startMicros, client -> callService(client, request));
+    }
+
+    Reply recordCall(Request request, long startMicros, Function<TapClient, Reply> call) {
+        Future<Reply> future = executor.submit(() -> call.apply(clients.get(request.coordinatorIndex())));
+        Reply reply;
+        try {
+            reply = future.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException failure) {
+            reply = convertFailure(SkyshardException.classify(failure.getCause()));
+        } catch (TimeoutException _) {
+            future.cancel(true);
+            reply = Reply.createError(Reply.TIMEOUT, "no reply within " + REQUEST_TIMEOUT);
+        } catch (InterruptedException interruption) {
+            throw Concurrency.restoreInterrupt(interruption);
+        }
+        try {
+            writer.write(RunRecord.JSON.writeValueAsString(new Event(startMicros, getMicros(), request, reply)) + "\n");
+            writer.flush();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return reply;
+    }
+
+    @Override
+    public void close() throws IOException {
+        executor.shutdownNow();
+        clients.forEach(TapClient::close);
+        writer.close();
+    }
+
+    private Reply callService(TapClient client, Request request) {
+        Query query = queries.get(request.queryIndex());
+        TapQuery tapQuery = new TapQuery(
+                query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())), "csv");
+        return switch (request.operation()) {
+            case QUERY -> readAnswer(query, client.executeQuery(tapQuery));
+            case SUBMIT -> Reply.createJob(client.submitJob(tapQuery), "");
+            case RESULT -> readAnswer(query, client.openResult(request.jobId()));
+            case STATUS -> {
+                JobSummary job = client.waitForPhaseChange(request.jobId(), Duration.ofSeconds(5));
+                yield job.error() == null
+                        ? Reply.createJob(job.id(), job.phase())
+                        : new Reply(
+                                job.id(),
+                                job.phase(),
+                                "",
+                                null,
+                                job.error().getCode().name(),
+                                job.error().getMessage());
+            }
+            case ABORT -> {
+                client.abortJob(request.jobId());
+                yield Reply.SUCCESS;
+            }
+            case LOAD, PUBLISH, DROP -> throw new IllegalArgumentException("not a TAP request: " + request);
+        };
+    }
+
+    private static Reply readAnswer(Query query, TapResult result) {
+        Answer.Builder answer = new Answer.Builder(Query.hasRowOrder(query.sql()));
+        result.forEachCsvRow(answer::addRow);
+        return Reply.createAnswer(result.release(), answer.build());
+    }
+
+    private static Reply convertFailure(SkyshardException failure) {
+        String message = failure.getMessage();
+        String code = failure.getCode().name();
+        if (message.startsWith("incomplete result")) {
+            code = Reply.TRUNCATED;
+        } else if (message.startsWith("the result transfer was interrupted")) {
+            code = Reply.BROKEN_TRANSFER;
+        } else if (message.startsWith("request to http")) {
+            code = Reply.NO_CONNECTION;
+        }
+        return Reply.createError(code, message);
+    }
+}

@@ -1,0 +1,123 @@
+package org.skyshard.testing.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.skyshard.cli.Main;
+import org.skyshard.cli.cluster.LocalNode;
+import org.skyshard.cluster.Concurrency;
+
+/** Faults that need the private mount and network namespaces of testing/tools/run-faults, and root. */
+final class Sandbox {
+    private static final String FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+    private static final Pattern LOCAL_PORT = Pattern.compile(":(\\d+)\\s");
+    private static final String RULE_PRIORITY = "10";
+
+    private Sandbox() {}
+
+    /** Fails unless this process has other namespaces than its parent, so that it never alters the machine's. */
+    static Sandbox openSandbox() throws IOException {
+        long parentPid = ProcessHandle.current().parent().orElseThrow().pid();
+        for (String namespace : List.of("mnt", "net")) {
+            if (Files.readSymbolicLink(Path.of("/proc/self/ns", namespace))
+                    .equals(Files.readSymbolicLink(Path.of("/proc/" + parentPid + "/ns", namespace)))) {
+                throw new IllegalStateException(
+                        "the fault run needs a private " + namespace + " namespace; use testing/tools/run-faults");
+            }
+        }
+        runProgram("ip link set lo up");
+        // Blackhole rules must precede the lookup of local addresses.
+        runProgram("ip rule add priority 100 lookup local");
+        runProgram("ip rule delete priority 0");
+        return new Sandbox();
+    }
+
+    void mountSmallDisk(Path directory) throws IOException {
+        runProgram(new ProcessBuilder(
+                "mount",
+                "-t",
+                "tmpfs",
+                "-o",
+                "size=700m",
+                "tmpfs",
+                Files.createDirectories(directory).toString()));
+    }
+
+    /** Starts a node whose wall clock is offset by the contents of {@code offsetFile}, such as {@code +30d}. */
+    void startWithFakeClock(LocalNode node, Path offsetFile) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "cluster",
+                "start",
+                "--dir=" + node.clusterDirectory(),
+                "--node=" + node.getId());
+        builder.environment()
+                .putAll(Map.of(
+                        "LD_PRELOAD",
+                        FAKETIME_LIBRARY,
+                        "FAKETIME_TIMESTAMP_FILE",
+                        offsetFile.toString(),
+                        "FAKETIME_CACHE_DURATION",
+                        "1",
+                        "FAKETIME_DONT_FAKE_MONOTONIC",
+                        "1",
+                        "FAKETIME_FORCE_MONOTONIC_FIX",
+                        "0"));
+        runProgram(builder);
+    }
+
+    /**
+     * Drops the packets to a node's listening ports, except its HTTP port, while its own outgoing connections work. With
+     * {@code bothDirections}, those are cut too, each within a fraction of a second after it opens.
+     */
+    void partitionNode(LocalNode node, boolean bothDirections, Duration duration) throws IOException {
+        String owner = "pid=" + node.findProcess().orElseThrow().pid() + ",";
+        Set<String> blockedPorts = new HashSet<>();
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        try {
+            while (System.nanoTime() - deadlineNanos < 0) {
+                for (String line : runProgram(bothDirections ? "ss -Htnpa" : "ss -Htnpl")
+                        .lines()
+                        .toList()) {
+                    Matcher port = LOCAL_PORT.matcher(line);
+                    if (line.contains(owner)
+                            && port.find()
+                            && !String.valueOf(node.getUrl()).endsWith(":" + port.group(1))
+                            && blockedPorts.add(port.group(1))) {
+                        runProgram("ip rule add priority " + RULE_PRIORITY + " ipproto tcp dport " + port.group(1)
+                                + " blackhole");
+                    }
+                }
+                Concurrency.sleepFor(Duration.ofMillis(100));
+            }
+        } finally {
+            runProgram("ip rule flush priority " + RULE_PRIORITY);
+        }
+    }
+
+    private static String runProgram(String commandLine) throws IOException {
+        return runProgram(new ProcessBuilder(commandLine.split(" ")));
+    }
+
+    private static String runProgram(ProcessBuilder builder) throws IOException {
+        Process process = builder.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(builder.command().getFirst() + " failed: " + output);
+        }
+        return output;
+    }
+}
