@@ -29,6 +29,23 @@ public final class DegreeMath {
         return shifted == 360 ? 0 : shifted;
     }
 
+    /** Equals {@link #sin} up to 45 degrees. It has no branch, so loops over it are vectorized. */
+    static double sinWithinOctant(double degrees) {
+        return evaluateSineSeries(degrees * RADIANS_PER_DEGREE);
+    }
+
+    /** Stores {@link #cos} of angles up to 90 degrees. Both series are weighted by 0 or 1, in loops that are vectorized. */
+    static void computeCosinesWithinQuadrant(double[] degrees, int count, double[] results) {
+        for (int i = 0; i < count; i++) {
+            double quadrants = Math.rint(degrees[i] * (1.0 / 90));
+            results[i] = (1 - Math.abs(quadrants)) * evaluateCosineSeries(degrees[i] * RADIANS_PER_DEGREE);
+        }
+        for (int i = 0; i < count; i++) {
+            double quadrants = Math.rint(degrees[i] * (1.0 / 90));
+            results[i] -= quadrants * sinWithinOctant(degrees[i] - 90 * quadrants);
+        }
+    }
+
     private static double evaluateSine(double degrees, int quadrantShift) {
         double angle = Math.abs(degrees) < 1e9 ? degrees : degrees % 360;
         double quadrants = Math.rint(angle * (1.0 / 90));

@@ -86,6 +86,13 @@ final class Arithmetic {
                 if (function == Function.BIT_AND && left instanceof ConstantNode && !(right instanceof ConstantNode)) {
                     yield create(function, right, left);
                 }
+                if ((function == Function.DIVIDE || function == Function.MOD)
+                        && right instanceof ConstantNode node
+                        && node.value instanceof Long divisor
+                        && divisor >= 2) {
+                    yield graph.applyOperation(
+                            function, IntegerKernels.createDivisionByConstant(function, divisor), operands);
+                }
                 Operation operation = IntegerKernels.create(function, left.type);
                 boolean isBounded = left.type == DataType.BIGINT
                         && getResultBits(function, operands, MAXIMUM_ANALYSIS_DEPTH) < Long.SIZE;

@@ -26,7 +26,7 @@ public final class GeometryKernels {
     /** Returns the function for arguments that may all vary by row. */
     public static Operation create(Function function) {
         return switch (function) {
-            case DISTANCE -> new Operation(GeometryKernels::computeDistances, DataType.DOUBLE, CALL_NANOS);
+            case DISTANCE -> new Operation(GeometryKernels::computeDistances, DataType.DOUBLE, CALL_NANOS / 4);
             case HEALPIX_INDEX -> new Operation(GeometryKernels::computeCells, DataType.BIGINT, CALL_NANOS / 2, true);
             case GALACTIC_LONGITUDE -> createPositionFunction(Galactic::getLongitude);
             case GALACTIC_LATITUDE -> createPositionFunction(Galactic::getLatitude);
@@ -117,9 +117,10 @@ public final class GeometryKernels {
         double[] secondRa = ((DoubleColumn) arguments[2]).values();
         double[] secondDec = ((DoubleColumn) arguments[3]).values();
         double[] results = output.getDoubles(rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            results[row] = Sphere.getDistance(firstRa[row], firstDec[row], secondRa[row], secondDec[row]);
-        }
+        VectorBuffer scratch = output.createScratch();
+        Sphere.computeDistances(
+                firstRa, firstDec, secondRa, secondDec, rowCount, scratch.getDoubles(rowCount), results);
+        scratch.release();
         return new DoubleColumn(results);
     }
 

@@ -56,6 +56,27 @@ public final class IntegerKernels {
         };
     }
 
+    /** Returns DIVIDE or MOD of a BIGINT by a constant of at least 2, which multiplies by the reciprocal. */
+    public static Operation createDivisionByConstant(Function function, long divisor) {
+        long reciprocal = Long.divideUnsigned(-1L, divisor);
+        boolean returnsRemainder = function == Function.MOD;
+        Kernel kernel = (arguments, rowCount, output) -> {
+            LongColumn column = (LongColumn) arguments[0];
+            long[] values = column.values();
+            long[] results = output.getLongs(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                long sign = values[row] >> 63;
+                long magnitude = (values[row] ^ sign) - sign;
+                // The estimate is the quotient or one less.
+                long estimate = Math.unsignedMultiplyHigh(magnitude, reciprocal);
+                long quotient = estimate + (divisor - 1 - (magnitude - estimate * divisor) >>> 63);
+                results[row] = ((returnsRemainder ? magnitude - quotient * divisor : quotient) ^ sign) - sign;
+            }
+            return new LongColumn(results, column.nulls());
+        };
+        return new Operation(kernel, DataType.BIGINT, SCALAR_NANOS);
+    }
+
     private static Operation createExact(Function function, DataType type) {
         return RowKernels.createFunction(type, values -> {
                     BigInteger left = Casts.toBigInteger(values[0]);

@@ -23,6 +23,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
@@ -102,6 +103,37 @@ class ShortcutsTest {
                     createTest(Function.POLYGON_CONTAINS, RA, DEC, ra[0], dec[0], ra[1], dec[1], ra[2], dec[2]),
                     positions,
                     row -> Double.isNaN(dec[row]) ? null : polygon.contains(ra[row], dec[row]));
+        }
+    }
+
+    @Test
+    void computesDistancesInBulkWithTheBitsOfTheScalarFunction() {
+        for (int trial = 0; trial < 3000; trial++) {
+            scatterPositions(Math.pow(10, random.nextDouble(-7, 2.5)), true);
+
+            verifyRows(
+                    createCall(DOUBLE, Function.DISTANCE, RA, DEC, ra[0], dec[0]),
+                    positions,
+                    row -> Double.isNaN(dec[row]) ? null : Sphere.getDistance(ra[row], dec[row], ra[0], dec[0]));
+        }
+    }
+
+    @Test
+    void dividesByAConstantExactly() {
+        for (int trial = 0; trial < 1000; trial++) {
+            long divisor = trial == 0
+                    ? Long.MAX_VALUE
+                    : Math.max(
+                            2, trial % 2 == 0 ? 1L << random.nextInt(63) : random.nextLong() >>> random.nextInt(1, 64));
+            long multiple = random.nextLong() / divisor * divisor;
+            long[] values = {
+                0, -1, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong(), multiple - 1, multiple, multiple + 1
+            };
+            Batch batch = new Batch(values.length, List.of(new LongColumn(values, null)));
+            Expression column = createColumn(0, BIGINT);
+
+            verifyRows(createCall(BIGINT, Function.DIVIDE, column, divisor), batch, row -> values[row] / divisor);
+            verifyRows(createCall(BIGINT, Function.MOD, column, divisor), batch, row -> values[row] % divisor);
         }
     }
 

@@ -1,0 +1,51 @@
+# Scalar functions with the same bits everywhere
+
+**Problem.** A retried chunk may run on another processor or JIT tier, and `FLOOR(LOG10(x))` must not move a row to
+another bin when it does. `Math.log`, `Math.sin` and the Vector API's transcendental operations promise no such thing.
+`StrictMath` does, but is slow. Every fast function is therefore a fixed sequence of IEEE operations, fused multiply-add
+included, whose lanes are independent.
+
+Times are ns per row on one thread of a loaded Zen 5 machine, for batches of 4,070 rows in cache, best of several rounds.
+
+| Function | First version | Now | How |
+| --- | --- | --- | --- |
+| `LOG10`, `LN` | 6.8 | 0.8-1.0 | series in `f / (2 + f)` with compensated leading terms; within 0.55 ulp, exact at powers of ten |
+| `EXP` | 11.8 | 1.0 | Taylor series after reduction by ln 2 |
+| `SIN`, `COS` | 4.3 for small angles, 28 for dates | 1.3 | three-part reduction; both series, weighted by 0 or 1 |
+| `POWER` | 92 | 3.8-4.4 | logarithm and product in twice the precision; 20 as a scalar loop |
+| `DISTANCE`, within 5.7 degrees | 33 | 6.2 | the scalar function's operations in vectorized loops; 14% slower than before for distant pairs |
+| cone, polygon | 33, 26 | 2.7, 2.9 | coordinate bounds first |
+| HEALPix index | 14 | 8 on scattered rows | one test of a bounding box for a block of sorted rows |
+| `CASE` | 1.6 | 0.2-0.4 | masked blend instead of a row list |
+| `ROUND` | 3.2 | 0.2 | `floor(abs(x) + 0.49999999999999994)` |
+| `GREATEST` | 5.7 | 0.3 | its own loop; the shared one made a megamorphic call for each row |
+| `CAST` to an integer | 1.7 | 0.5 | adding 1.5 * 2^52, which needs no AVX-512 |
+| `IN` with 20 integers | 2.5 | 1.0 | a bitmap over their range |
+
+## Lessons
+- **The automatic vectorizer is the better tool where it works.** A plain loop exists once, is tolerable before it is
+  compiled, and cannot box. It needs a body without branches and of limited size: five more operations took `COS` from 1.1
+  to 7.7 ns, and splitting the loop brought it back. `DISTANCE` as four loops in one method ran at 19 ns. Nothing warns of this.
+  The Vector API is needed only for masks and for reinterpreting bits.
+- A simpler reduction for `SIN` lost accuracy next to multiples of pi. A test against `StrictMath` at those points found it.
+- `POWER(10, -21)` came out one ulp from the literal `1e-21`, so negative powers of ten are one exact division.
+- A string function is computed once for each dictionary entry. With two string columns the first version fell back to
+  rows; enumerating the combinations took a query that groups by `object_class || '-' || band` from 97 to 6 ns.
+
+## Finding the slow functions
+The benchmark's templates use few functions, so 28 other queries on the detection table were compared with DuckDB 1.5 (its
+own in-memory table, one thread, CPU time, 9.9 million rows). At first DuckDB was ahead or level on `POWER`, `EXP`, `IN` and
+concatenation. Afterwards, in three alternating runs, in ns per row with our decoding included:
+
+| Query | Skyshard | DuckDB |
+| --- | --- | --- |
+| four `SUM(CASE ...)` | 5.0-6.8 | 35-37 |
+| `SUM(flux * SIN(...))` and `COS` | 5.9-6.4 | 55-58 |
+| `POWER(10, ...)` of a visit column | 6.9-7.4 | 21-22 |
+| `NOT EXISTS` on detections | 3.2-3.3 | 11-13 |
+| join with each object's own mean | 9.7-10.4 | 30-35 |
+| integer division and `MOD`, before multiplying by reciprocals | 5.9-6.2 | 5.8-6.2 |
+| `ATAN2` | 31 | 25-26 |
+
+The other 19 that DuckDB can run were 1.7 to 23 times faster here. `TAN`, the inverse trigonometric functions, galactic
+coordinates and DECIMAL arithmetic still make one library call for each row.
