@@ -30,19 +30,20 @@ import org.slf4j.LoggerFactory;
 final class ReplicationManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicationManager.class);
 
-    /** A move without progress for this long is committed as far as it got, and planned again. */
-    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
-
     /** Everything that a plan depends on. */
     private record PlanInputs(
             String placementName, List<NodeInfo> eligible, Set<String> evacuatedIds, Set<String> liveIds) {}
 
-    private record Progress(String targetName, int incompleteCount, long changedNanos) {}
+    private record Progress(String targetName, PlanInputs inputs, int incompleteCount, long changedNanos) {}
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
     private final CatalogStore store;
     private final Duration repairDelay;
+
+    /** A move without progress for this long is committed as far as it got, and planned again. */
+    private final Duration stallTimeout;
+
     private final Map<String, Long> absentSinceNanos = new HashMap<>();
     private final Map<String, PlanInputs> settledInputsByHash = new HashMap<>();
     private final Map<String, Progress> progressByHash = new HashMap<>();
@@ -52,6 +53,7 @@ final class ReplicationManager {
         this.catalogFiles = catalogFiles;
         store = new CatalogStore(services.metadata());
         repairDelay = services.settings().getDuration("repair.delay", Duration.ofSeconds(60));
+        stallTimeout = services.settings().getDuration("repair.stall_timeout", Duration.ofSeconds(60));
     }
 
     void runMaintenance(CatalogSnapshot snapshot) {
@@ -76,13 +78,11 @@ final class ReplicationManager {
                 placement.getWorkerIds().stream()
                         .filter(id -> !liveIds.contains(id) && isLost(id))
                         .forEach(evacuatedIds::add);
+                PlanInputs inputs = new PlanInputs(release.getPlacement().getName(), eligible, evacuatedIds, liveIds);
                 if (isLeader && release.hasTargetPlacement()) {
-                    advanceMove(release, placement, liveIds);
+                    advanceMove(release, placement, inputs);
                 } else if (isLeader && CatalogSnapshot.getState(release) != ReleaseState.DROPPING) {
-                    planMove(
-                            release,
-                            placement,
-                            new PlanInputs(release.getPlacement().getName(), eligible, evacuatedIds, liveIds));
+                    planMove(release, placement, inputs);
                 }
             } catch (SkyshardException failure) {
                 LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());
@@ -111,7 +111,7 @@ final class ReplicationManager {
         replacePlacements(release, builder -> builder.setTargetPlacement(reference));
     }
 
-    private void advanceMove(ReleaseRecord release, Placement placement, Set<String> liveIds) {
+    private void advanceMove(ReleaseRecord release, Placement placement, PlanInputs inputs) {
         Placement target = catalogFiles.loadPlacement(release.getTargetPlacement());
         Map<String, List<Integer>> newUnitsByWorker = new HashMap<>();
         for (int unit = 0; unit < target.getUnitCount(); unit++) {
@@ -129,8 +129,13 @@ final class ReplicationManager {
                         newUnitsByWorker.entrySet(),
                         entry -> fetchMissingUnits(release, entry.getKey()).orElse(entry.getValue()))
                 .forEach(incompleteUnits::addAll);
-        boolean isStalled = isStalled(release, incompleteUnits.size());
-        if (!incompleteUnits.isEmpty() && !isStalled && liveIds.containsAll(newUnitsByWorker.keySet())) {
+        Progress progress = updateProgress(release, inputs, incompleteUnits.size());
+        // A move that achieved nothing would be planned identically, and leave two placement files, again and again.
+        boolean replanningHelps = !progress.inputs().equals(inputs)
+                || !newUnitsByWorker.values().stream().allMatch(incompleteUnits::containsAll);
+        boolean abandon = (replanningHelps && System.nanoTime() - progress.changedNanos() > stallTimeout.toNanos())
+                || !inputs.liveIds().containsAll(newUnitsByWorker.keySet());
+        if (!incompleteUnits.isEmpty() && !abandon) {
             return;
         }
         FileReferenceMessage merged = incompleteUnits.isEmpty()
@@ -145,16 +150,16 @@ final class ReplicationManager {
                 incompleteUnits.size());
     }
 
-    private boolean isStalled(ReleaseRecord release, int incompleteCount) {
+    private Progress updateProgress(ReleaseRecord release, PlanInputs inputs, int incompleteCount) {
         Progress progress = progressByHash.get(release.getManifestHash());
         String targetName = release.getTargetPlacement().getName();
-        if (progress == null
-                || !progress.targetName().equals(targetName)
-                || incompleteCount < progress.incompleteCount()) {
-            progressByHash.put(release.getManifestHash(), new Progress(targetName, incompleteCount, System.nanoTime()));
-            return false;
+        if (progress == null || !progress.targetName().equals(targetName)) {
+            progress = new Progress(targetName, inputs, incompleteCount, System.nanoTime());
+        } else if (incompleteCount < progress.incompleteCount()) {
+            progress = new Progress(targetName, progress.inputs(), incompleteCount, System.nanoTime());
         }
-        return System.nanoTime() - progress.changedNanos() > STALL_TIMEOUT.toNanos();
+        progressByHash.put(release.getManifestHash(), progress);
+        return progress;
     }
 
     private Optional<List<Integer>> fetchMissingUnits(ReleaseRecord release, String workerId) {

@@ -56,6 +56,8 @@ class ReleaseCatalogTest {
                 Map.of(
                         "repair.delay",
                         "3s",
+                        "repair.stall_timeout",
+                        "1s",
                         "repair.deletion_delay",
                         "0s",
                         "release.lease",
@@ -279,6 +281,25 @@ class ReleaseCatalogTest {
                             .getUnderReplicatedUnitCount())
                     .isZero());
         }
+    }
+
+    @Test
+    void movesOtherUnitsPastOneWithoutIntactSource() {
+        ReleaseManifest manifest = loadRelease("dr1");
+        int lostUnit = getPlacement(manifest).findUnits("worker-0")[0];
+        for (String workerId : getPlacement(manifest).getReplicas(lostUnit)) {
+            cluster.getNode(workerId)
+                    .getFileStore()
+                    .deleteByPrefix(manifest.getUnitFiles(lostUnit).getFirst().name());
+        }
+        CatalogStore store = new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore());
+        store.setDraining("worker-0", true);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(getPlacement(manifest).findUnits("worker-0")).containsExactly(lostUnit));
+        await().atMost(TIMEOUT).until(() -> store.readCatalog().getByName("dr1").hasTargetPlacement());
+        int version = store.readCatalog().version();
+        await().during(Duration.ofSeconds(4)).until(() -> store.readCatalog().version() == version);
     }
 
     @Test
