@@ -64,7 +64,9 @@ public final class InputSplits {
     public static UnitResult inspectFile(InputSplit file) {
         checkUnchanged(file);
         FileLayout layout = TableFiles.inspect(getFile(file));
-        UnitResult.Builder result = UnitResult.newBuilder().addAllUntypedColumns(layout.untypedColumns());
+        UnitResult.Builder result = UnitResult.newBuilder()
+                .addAllUntypedColumns(layout.untypedColumns())
+                .putAllTypeErrors(layout.typeErrors());
         TableSchema columns = new TableSchema("", TableKind.ATTACHED, "", layout.columns(), 0, 0, 0, "", 0, List.of());
         result.setFileSchema(TableEntries.toEntry(columns));
         for (FileSplit split : layout.splits()) {
@@ -84,6 +86,7 @@ public final class InputSplits {
         return new FileLayout(
                 TableEntries.toSchema(result.getFileSchema()).columns(),
                 Set.copyOf(result.getUntypedColumnsList()),
+                result.getTypeErrorsMap(),
                 result.getSplitsList().stream().map(InputSplits::toFileSplit).toList());
     }
 }

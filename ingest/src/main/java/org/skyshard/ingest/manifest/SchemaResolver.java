@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -40,6 +43,17 @@ public final class SchemaResolver {
         for (int file = 1; file < layouts.size(); file++) {
             mergeFile(table.files().get(file), layouts.get(file));
         }
+        layouts.forEach(this::checkTypeErrors);
+    }
+
+    private void checkTypeErrors(FileLayout layout) {
+        new TreeMap<>(layout.typeErrors()).forEach((index, message) -> {
+            if (!overriddenColumns.contains(
+                    ColumnNames.find(names, layout.columns().get(index).name()))) {
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT, message + ", or declare the column as VARCHAR in the manifest");
+            }
+        });
     }
 
     /** {@code layouts} has, for each table, one element for each file. */

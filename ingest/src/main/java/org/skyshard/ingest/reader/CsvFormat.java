@@ -3,13 +3,16 @@ package org.skyshard.ingest.reader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
 
 /** Delimited text. Types are inferred from every row, so a late value never contradicts them. */
 final class CsvFormat implements TableFormat {
@@ -40,6 +43,7 @@ final class CsvFormat implements TableFormat {
                     inferences
                             .get(column)
                             .add(
+                                    rowCount,
                                     TextValues.normalizeText(row.fields().get(column)),
                                     row.quoted().get(column));
                 }
@@ -47,12 +51,15 @@ final class CsvFormat implements TableFormat {
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
             List<ColumnSchema> columns = new ArrayList<>();
             Set<Integer> untypedColumns = new TreeSet<>();
+            Map<Integer, String> typeErrors = new TreeMap<>();
             for (int column = 0; column < names.size(); column++) {
                 TypeInference inference = inferences.get(column);
-                String ambiguousNumber = inference.findAmbiguousNumber(decimalComma);
-                if (ambiguousNumber != null) {
-                    throw file.createError("column " + names.get(column) + ": '" + ambiguousNumber
-                            + "' may have a thousands separator; write numbers without one, and with a decimal point");
+                MalformedValue malformed = inference.findMalformedValue(decimalComma);
+                if (malformed != null) {
+                    typeErrors.put(
+                            column,
+                            file.createError(malformed.row(), names.get(column), malformed.problem())
+                                    .getMessage());
                 }
                 DataType type = inference.getType(decimalComma);
                 if (type == null) {
@@ -65,7 +72,7 @@ final class CsvFormat implements TableFormat {
                         "",
                         ""));
             }
-            return new FileLayout(columns, untypedColumns, splitter.createSplits(rowCount, decimalComma));
+            return new FileLayout(columns, untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma));
         }
     }
 

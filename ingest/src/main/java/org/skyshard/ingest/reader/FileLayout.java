@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.skyshard.common.schema.ColumnSchema;
 
@@ -8,6 +9,16 @@ import org.skyshard.common.schema.ColumnSchema;
  * What inspection finds in a file.
  *
  * @param untypedColumns the indexes of the columns whose type the file does not determine, as they hold only NULLs
+ * @param typeErrors by column index, the error message for a column that cannot be read without a declared type
  * @param splits in file order; together they hold every row once
  */
-public record FileLayout(List<ColumnSchema> columns, Set<Integer> untypedColumns, List<FileSplit> splits) {}
+public record FileLayout(
+        List<ColumnSchema> columns,
+        Set<Integer> untypedColumns,
+        Map<Integer, String> typeErrors,
+        List<FileSplit> splits) {
+    /** For a format that declares its types. */
+    FileLayout(List<ColumnSchema> columns, Set<Integer> untypedColumns, List<FileSplit> splits) {
+        this(columns, untypedColumns, Map.of(), splits);
+    }
+}

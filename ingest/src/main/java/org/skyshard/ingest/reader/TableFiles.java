@@ -43,6 +43,11 @@ public final class TableFiles {
     public static Table readTable(Path path, String name, long maximumBytes) {
         TableFile file = new TableFile(path, name);
         FileLayout layout = inspect(file);
+        if (!layout.typeErrors().isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    layout.typeErrors().values().iterator().next() + ", or use ECSV, which declares types");
+        }
         List<Batch> batches = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         for (FileSplit split : layout.splits()) {

@@ -16,6 +16,8 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 
@@ -39,6 +41,15 @@ final class TextValues {
             .parseLenient()
             .appendOffset("+HH", "Z")
             .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+    /** The start of a date that names its month or is written with points, which always puts the day first. */
+    private static final Pattern YEAR_LAST_DATE = Pattern.compile(
+            "(?:\\d\\d?[ -][A-Za-z]{3,9}[ -]|[A-Za-z]{3,9} \\d\\d?, |\\d\\d?\\.\\d\\d?\\.)\\d{4}(?= |$)");
+
+    private static final DateTimeFormatter YEAR_LAST_DATE_FORMAT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .appendPattern("[d MMMM uuuu][d MMM uuuu][MMMM d, uuuu][MMM d, uuuu][d.M.uuuu]")
+            .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT);
 
     private TextValues() {}
@@ -79,7 +90,9 @@ final class TextValues {
         if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
             return DataType.BOOLEAN;
         }
-        return digitCount == 4 && parseTimestamp(text) != null ? DataType.TIMESTAMP : DataType.VARCHAR;
+        boolean mayBeDate = digitCount == 4
+                || digitCount <= 2 && YEAR_LAST_DATE.matcher(text).lookingAt();
+        return mayBeDate && parseTimestamp(text) != null ? DataType.TIMESTAMP : DataType.VARCHAR;
     }
 
     /** Returns whether the text is a decimal number, with an optional exponent after E or, as in Fortran, D. */
@@ -124,11 +137,16 @@ final class TextValues {
         };
     }
 
-    /** Returns an ISO 8601 date or time in UTC, or null if the text is none. */
+    /** Returns a date or time in UTC, or null if the text is none or the order of its day and month is ambiguous. */
     static @Nullable LocalDateTime parseTimestamp(String text) {
         try {
+            Matcher date = YEAR_LAST_DATE.matcher(text);
+            String yearFirstText = date.lookingAt()
+                    ? LocalDate.parse(date.group().replace('-', ' '), YEAR_LAST_DATE_FORMAT)
+                            + text.substring(date.end())
+                    : text;
             TemporalAccessor fields =
-                    TIMESTAMP_FORMAT.parse(text.replace(' ', 'T').replace('/', '-'));
+                    TIMESTAMP_FORMAT.parse(yearFirstText.replace(' ', 'T').replace('/', '-'));
             if (fields.isSupported(ChronoField.OFFSET_SECONDS)) {
                 return LocalDateTime.ofInstant(Instant.from(fields), ZoneOffset.UTC);
             }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
 
 /** The type of one column of a text file, both if its numbers have a decimal point and if they have a decimal comma. */
 final class TypeInference {
@@ -17,17 +18,18 @@ final class TypeInference {
     /** A whole number with more digits may not fit in a DOUBLE. */
     private static final int EXACT_DOUBLE_DIGITS = 15;
 
+    private final MalformedValueDetector detector = new MalformedValueDetector();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
-    private @Nullable String groupedNumber;
+    private @Nullable MalformedValue groupedNumber;
     private boolean hasDecimalComma;
     private boolean hasNullWord;
     private boolean hasText;
     private boolean isWhole = true;
     private boolean exceedsDouble;
 
-    void add(String field, boolean isQuoted) {
-        if (hasText) {
+    void add(long row, String field, boolean isQuoted) {
+        if (hasText && detector.isText()) {
             return;
         }
         if (TextValues.isNullValue(field)) {
@@ -45,12 +47,20 @@ final class TypeInference {
         if (type == DataType.VARCHAR) {
             boolean isGrouped = GROUPED_NUMBER.matcher(field).matches();
             boolean isCommaNumber = TextValues.isNumber(field.replace(',', '.'));
-            groupedNumber = isGrouped ? field : groupedNumber;
+            if (isGrouped && groupedNumber == null) {
+                groupedNumber = new MalformedValue(
+                        row,
+                        "'" + field
+                                + "' may have a thousands separator; write numbers without one, and with a decimal point");
+            }
             hasDecimalComma |= isCommaNumber && !AMBIGUOUS_NUMBER.matcher(field).matches();
-            hasText = !isGrouped && !isCommaNumber;
+            hasText |= !isGrouped && !isCommaNumber;
             type = isCommaNumber ? DataType.DOUBLE : type;
         }
         commaType = widen(commaType, type);
+        if (!detector.isText()) {
+            detector.addValue(row, field, type, isQuoted);
+        }
     }
 
     /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
@@ -73,10 +83,13 @@ final class TypeInference {
         return decimalComma ? commaType : pointType;
     }
 
-    /** Returns a value whose possible thousands separators keep the column from being numeric, or null. */
+    /** Returns the value that makes a column of numbers or dates VARCHAR, or null. */
     @Nullable
-    String findAmbiguousNumber(boolean decimalComma) {
-        return !hasText && getType(decimalComma) == DataType.VARCHAR ? groupedNumber : null;
+    MalformedValue findMalformedValue(boolean decimalComma) {
+        if (getType(decimalComma) != DataType.VARCHAR) {
+            return null;
+        }
+        return hasText ? detector.findMalformedValue() : groupedNumber;
     }
 
     private static DataType widen(@Nullable DataType previous, DataType type) {

@@ -34,10 +34,14 @@ final class ValueConverter {
         } else if (column.type() == DataType.VARCHAR) {
             builder.appendObject(value.toString());
         } else if (!tryAppend(value)) {
-            String text = Ascii.truncate(value.toString(), MAXIMUM_QUOTED_LENGTH, "...");
             throw file.createError(
-                    row, column.name(), "'" + text.replaceAll("\\s", " ") + "' is not a valid " + column.type());
+                    row, column.name(), quoteValue(value.toString()) + " is not a valid " + column.type());
         }
+    }
+
+    /** Formats a value for a one-line error message. */
+    static String quoteValue(String text) {
+        return "'" + Ascii.truncate(text, MAXIMUM_QUOTED_LENGTH, "...").replaceAll("\\s", " ") + "'";
     }
 
     private boolean tryAppend(Object value) {

@@ -17,9 +17,9 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.reader.ColumnTypes;
 import org.skyshard.ingest.reader.TableFile;
-import org.skyshard.ingest.reader.TableFiles;
 
 class ManifestTest {
     private static final String VALID = """
@@ -57,6 +57,17 @@ class ManifestTest {
                         new ColumnSchema("flux", DataType.REAL, "nJy", "", ""),
                         new ColumnSchema("note", DataType.VARCHAR),
                         new ColumnSchema("x", DataType.DOUBLE));
+    }
+
+    @Test
+    void requiresADeclaredTypeForTextAmongNumbers() throws IOException {
+        writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,,2,1\n2.5,,2,1\n2..5,,2,1\n");
+        assertThatThrownBy(() -> resolveSchemas(VALID))
+                .hasMessageStartingWith("epoch/b.csv, row 3, column X: '2..5' is text");
+        assertThat(resolveSchemas(VALID.replace("nJy}", "nJy}, {name: x, type: varchar}"))
+                        .getLast()
+                        .columns())
+                .contains(new ColumnSchema("x", DataType.VARCHAR));
     }
 
     @ParameterizedTest
@@ -112,8 +123,10 @@ class ManifestTest {
         return SchemaResolver.resolveSchemas(
                 manifest,
                 manifest.tables().stream()
-                        .map(table ->
-                                table.files().stream().map(TableFiles::inspect).toList())
+                        .map(table -> table.files().stream()
+                                .map(file -> InputSplits.toLayout(
+                                        InputSplits.inspectFile(InputSplits.describeFile(0, file))))
+                                .toList())
                         .toList());
     }
 

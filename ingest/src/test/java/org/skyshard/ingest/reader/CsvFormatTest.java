@@ -82,11 +82,26 @@ class CsvFormatTest {
     @Test
     void infersTypesFromEveryRow() throws IOException {
         String text = "a,b,c,d,e,f\n" + "1,007,true,2020-01-02,1,NA\n".repeat(5000)
-                + "1.5,7x,FALSE,1970-01-01 01:00:01+01:00,18446744073709551615,\"NA\"\nx1,,,,,\n".replace("x1", "inf");
+                + "1.5,\"7x\",FALSE,1970-01-01 01:00:01+01:00,18446744073709551615,\"NA\"\nx1,,,,,\n"
+                        .replace("x1", "inf");
         List<List<Object>> rows = getRows(readTable(text.getBytes(StandardCharsets.UTF_8)));
         assertThat(rows.getFirst()).containsExactly(1.0, "007", true, 1577923200_000_000L, BigInteger.ONE, null);
         assertThat(rows.get(5000))
                 .containsExactly(1.5, "7x", false, 1_000_000L, new BigInteger("18446744073709551615"), "NA");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"2024/02/03", "3.2.2024", "3 Feb 2024", "03-FEB-2024 00:00", "3 February 2024", "Feb 3, 2024"})
+    void readsUnambiguousDates(String date) throws IOException {
+        assertThat(getRows(readTable(("id;time\n1;" + date).getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of(1L, 1706918400_000_000L));
+    }
+
+    @Test
+    void keepsDesignationsAsText() throws IOException {
+        assertThat(getRows(readTable("name,note\n61,1.5\n61A,faint\n62,double\n".getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of("61", "1.5"), List.of("61A", "faint"), List.of("62", "double"));
     }
 
     @Test
@@ -104,8 +119,14 @@ class CsvFormatTest {
                 "a,b~1,2~3~4,5 | t: line 3 has 1 fields, but the header at line 1 has 2",
                 "1.5,2.5~3.5,4.5 | t: line 1 holds values, but must be a header",
                 "a,a~1,2 | t: two columns are named a",
-                "a;b~1;1,234 | t: column b: '1,234' may have a thousands separator",
-                "a,b~1,\"1,234.5\"~2,7.5 | t: column b: '1,234.5' may have a thousands separator",
+                "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
+                "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",
+                "a,b~1,2.5~2,1.2.3~3,4 | t, row 2, column b: '1.2.3' is text, but 2 other values",
+                "a;b~1;2,5~2;#DIV/0!~3;4 | t, row 2, column b: '#DIV/0!' is text",
+                "a,b~1,(2.5)~2,(1.5)~3,4 | t, row 1, column b: '(2.5)' is text",
+                "a~1~2~3~4~5~6~7~8~9~1O | t, row 10, column a: '1O' is text",
+                "a,b~1,2024-01-15~2,2024-02-30~3,2024-03-01 | t, row 2, column b: '2024-02-30' is text",
+                "a,b~1,03/02/2024 | t, row 1, column b: '03/02/2024' does not show the order of day and month",
                 "a,b~1,\"open~2,x | t: line 2 has a quote that is never closed",
                 "a,b~1,é | t: the text is not valid UTF-8",
                 "~~ | t: the file has no header"
