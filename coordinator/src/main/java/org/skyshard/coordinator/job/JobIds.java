@@ -12,14 +12,14 @@ import java.util.regex.Pattern;
  * and 96 random bits. The first two are directories, which keeps directories small and lists a user's newest jobs
  * without an index.
  */
-final class JobIds {
+public final class JobIds {
     static final String ROOT = "/jobs";
     private static final Pattern VALID_ID = Pattern.compile("[0-9a-f]{8}-[0-9a-f]{7}-[0-9a-f]{24}");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private JobIds() {}
 
-    static String createId(String user, long creationMillis) {
+    public static String createId(String user, long creationMillis) {
         byte[] random = new byte[12];
         RANDOM.nextBytes(random);
         return hashUser(user) + "-" + HexFormat.of().toHexDigits(TimeUnit.MILLISECONDS.toMinutes(creationMillis), 7)
@@ -30,7 +30,7 @@ final class JobIds {
         return VALID_ID.matcher(id).matches();
     }
 
-    static String getRecordPath(String id) {
+    public static String getRecordPath(String id) {
         return ROOT + "/" + id.replace('-', '/');
     }
 

@@ -1,0 +1,182 @@
+package org.skyshard.testing.scale;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.Frames;
+import org.skyshard.exchange.protocol.LeaseRequest;
+import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.ReadPartialRequest;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.TaskServiceGrpc;
+
+/**
+ * The task service of one simulated worker process. A lookup is answered at once. A scan advances at a fixed rate
+ * however many others run, as in a disk-bound convoy, and sends partials and heartbeats when a real worker would.
+ */
+final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
+    static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+    private static final long HEARTBEAT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private final WorkerFleet fleet;
+    private final NodeInfo node;
+    private final double relativeSpeed;
+    private final List<ScanTask> scans = new ArrayList<>();
+    /** The payloads beyond the inline limit, by query and name. A restart loses them. */
+    private final Map<String, Map<String, ByteString>> storedFrames = new ConcurrentHashMap<>();
+
+    private final AtomicLong partialCount = new AtomicLong();
+
+    SimulatedTasks(WorkerFleet fleet, NodeInfo node, double relativeSpeed) {
+        this.fleet = fleet;
+        this.node = node;
+        this.relativeSpeed = relativeSpeed;
+    }
+
+    @Override
+    public void executeTask(TaskRequest request, StreamObserver<TaskEvent> observer) {
+        ServerCallStreamObserver<TaskEvent> call = (ServerCallStreamObserver<TaskEvent>) observer;
+        call.setOnCancelHandler(() -> {});
+        if (request.getInputsCount() > 0) {
+            call.onNext(TaskEvent.newBuilder()
+                    .setLast(true)
+                    .setFailure(Failures.toMessage(new SkyshardException(
+                            ErrorCode.INVALID_INPUT, "a simulated worker runs only stages without inputs")))
+                    .build());
+            call.onCompleted();
+        } else if (request.getInteractive()) {
+            int[] chunks = UnitSets.decode(request.getUnits()).toArray();
+            Partial partial = createPartial(request, new SyntheticOutput(request.getStage()), chunks, Long.MAX_VALUE);
+            call.onNext(TaskEvent.newBuilder().setPartial(partial).setLast(true).build());
+            call.onCompleted();
+        } else {
+            ScanTask scan = new ScanTask(request, call);
+            fleet.recordDispatch(request.getQuery().getId(), scan.chunks.length);
+            synchronized (this) {
+                scans.add(scan);
+            }
+        }
+    }
+
+    synchronized void advanceScans() {
+        for (Iterator<ScanTask> iterator = scans.iterator(); iterator.hasNext(); ) {
+            ScanTask scan = iterator.next();
+            if (scan.call.isCancelled() || scan.advanceScan()) {
+                iterator.remove();
+            }
+        }
+    }
+
+    private Partial createPartial(TaskRequest request, SyntheticOutput output, int[] chunks, long inlineByteLimit) {
+        ByteString frames = output.createFrames(chunks);
+        Partial.Builder partial = Partial.newBuilder()
+                .setName(Long.toUnsignedString(node.incarnation(), 36) + "-" + partialCount.incrementAndGet())
+                .setUnits(UnitSets.encode(RoaringBitmap.bitmapOf(chunks)))
+                .setRowCount(output.getRowCount(chunks))
+                .setByteCount(frames.size())
+                .setExecutionNanos(1_000_000L * chunks.length);
+        if (frames.size() <= inlineByteLimit) {
+            return partial.putInlinePartitions(0, frames).build();
+        }
+        storedFrames
+                .computeIfAbsent(request.getQuery().getId(), _ -> new ConcurrentHashMap<>())
+                .put(partial.getName(), frames);
+        return partial.setHolderId(node.id())
+                .setHolderIncarnation(node.incarnation())
+                .setHolderAddress(node.getAddress())
+                .setPartitionCount(1)
+                .build();
+    }
+
+    @Override
+    public void readPartial(ReadPartialRequest request, StreamObserver<Frames> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            ByteString frames =
+                    storedFrames.getOrDefault(request.getQueryId(), Map.of()).get(request.getName());
+            if (frames == null) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, node.id() + " does not hold partial result " + request.getName());
+            }
+            return Frames.newBuilder().setData(frames).build();
+        });
+    }
+
+    @Override
+    public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
+        request.getReleasedList().forEach(query -> storedFrames.remove(query.getId()));
+        RpcErrors.sendResponse(
+                observer,
+                () -> LeaseResponse.newBuilder()
+                        .setEpochMillis(System.currentTimeMillis())
+                        .build());
+    }
+
+    private final class ScanTask {
+        final ServerCallStreamObserver<TaskEvent> call;
+        final int[] chunks;
+        private final TaskRequest request;
+        private final SyntheticOutput output;
+        private final long startNanos = System.nanoTime();
+        private long sealNanos = startNanos;
+        private long eventNanos = startNanos;
+        private int sealedCount;
+        private long inlineByteLimit;
+
+        ScanTask(TaskRequest request, ServerCallStreamObserver<TaskEvent> call) {
+            this.request = request;
+            this.call = call;
+            chunks = UnitSets.decode(request.getUnits()).toArray();
+            output = fleet.getScanOutput(request.getStage());
+            inlineByteLimit = request.getInlineByteLimit();
+        }
+
+        /** Returns true if the task has ended. */
+        boolean advanceScan() {
+            long nanos = System.nanoTime();
+            int scannedCount =
+                    (int) Math.min(chunks.length, (nanos - startNanos) * relativeSpeed / fleet.getNanosPerChunk());
+            boolean finished = scannedCount == chunks.length;
+            if (finished
+                    || (scannedCount > sealedCount
+                            && nanos - sealNanos > Math.max(2_000_000_000L, (nanos - startNanos) / 20))) {
+                Partial partial = createPartial(
+                        request, output, Arrays.copyOfRange(chunks, sealedCount, scannedCount), inlineByteLimit);
+                inlineByteLimit -= partial.getHolderId().isEmpty() ? partial.getByteCount() : 0;
+                sealedCount = scannedCount;
+                sealNanos = nanos;
+                sendEvent("partials", TaskEvent.newBuilder().setPartial(partial));
+            } else if (nanos - eventNanos > HEARTBEAT_SILENCE_NANOS) {
+                sendEvent("heartbeats", TaskEvent.newBuilder());
+            }
+            if (finished) {
+                sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true).setIdle(scans.size() == 1));
+                call.onCompleted();
+            }
+            return finished;
+        }
+
+        private void sendEvent(String counterName, TaskEvent.Builder event) {
+            eventNanos = System.nanoTime();
+            fleet.getCounters().getCounter(counterName).increment();
+            call.onNext(event.setProgressCount(eventNanos).build());
+        }
+    }
+}

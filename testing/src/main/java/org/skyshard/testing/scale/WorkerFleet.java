@@ -1,0 +1,172 @@
+package org.skyshard.testing.scale;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.Counters;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.membership.NodeRegistration;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.proto.MissingUnits;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.proto.VerifyReplicasResponse;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.exchange.protocol.ChunkRowsList;
+import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.protocol.YieldResponse;
+
+/** Simulated workers in this JVM. Each has its own gRPC server and its own session with the metadata store. */
+final class WorkerFleet implements AutoCloseable {
+    /** The chunks of one query that workers have received, and when the last of them arrived. */
+    record Dispatch(int chunkCount, long lastNanos) {}
+
+    private record Worker(RpcServer server, ZooKeeperStore metadata, NodeRegistration registration, Future<?> ticks) {}
+
+    private static final int WORKERS_PER_FAILURE_DOMAIN = 10;
+
+    private final String metadataAddresses;
+    private final int workerCount;
+    private final int chunkCount;
+    private final double nanosPerChunk;
+    private final Counters counters = new Counters();
+    private final SimulatedFiles files = new SimulatedFiles(counters);
+    private final Map<String, Dispatch> dispatches = new ConcurrentHashMap<>();
+    private final Map<ByteString, SyntheticOutput> scanOutputs = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            4, Thread.ofPlatform().daemon().name("tick-", 0).factory());
+    private List<Worker> workers = List.of();
+
+    WorkerFleet(String metadataAddresses, int workerCount, int chunkCount, Duration passDuration) {
+        this.metadataAddresses = metadataAddresses;
+        this.workerCount = workerCount;
+        this.chunkCount = chunkCount;
+        nanosPerChunk = (double) passDuration.toNanos() * workerCount / chunkCount;
+    }
+
+    /** Starts all workers at once, each with a new incarnation and port, and returns when they are registered. */
+    void startWorkers() {
+        workers = Concurrency.mapInParallel(
+                IntStream.range(0, workerCount).boxed().toList(), this::startWorker);
+    }
+
+    private Worker startWorker(int index) {
+        String id = "worker-" + index;
+        RpcServer server = new RpcServer(id, "127.0.0.1", 0, null);
+        String domain = "rack-" + index % Math.max(3, workerCount / WORKERS_PER_FAILURE_DOMAIN);
+        NodeInfo node = new NodeInfo(
+                id,
+                NodeRole.WORKER,
+                ThreadLocalRandom.current().nextLong(),
+                "127.0.0.1",
+                server.getPort(),
+                domain,
+                32,
+                16L << 30,
+                "");
+        Random random = new Random(id.hashCode());
+        long tickMillis = SimulatedTasks.TICK_INTERVAL.toMillis();
+        long firstTickMillis = random.nextLong(tickMillis);
+        SimulatedTasks tasks = new SimulatedTasks(this, node, random.nextDouble(0.95, 1.05));
+        List.of(tasks, files, new SimulatedIndex(), new SimulatedReplicas()).forEach(server::addService);
+        ZooKeeperStore metadata = new ZooKeeperStore(metadataAddresses, ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null);
+        Concurrency.waitUntil(metadata::isConnected, Duration.ofMinutes(1));
+        return new Worker(
+                server,
+                metadata,
+                new NodeRegistration(metadata, node),
+                timer.scheduleWithFixedDelay(tasks::advanceScans, firstTickMillis, tickMillis, TimeUnit.MILLISECONDS));
+    }
+
+    /** Closes all connections without ending any task, and then ends the sessions. */
+    void stopWorkers() {
+        var _ = Concurrency.mapInParallel(workers, worker -> {
+            worker.ticks().cancel(false);
+            worker.server().close();
+            worker.registration().close();
+            worker.metadata().close();
+            return worker;
+        });
+        workers = List.of();
+    }
+
+    Counters getCounters() {
+        return counters;
+    }
+
+    double getNanosPerChunk() {
+        return nanosPerChunk;
+    }
+
+    SyntheticOutput getScanOutput(ByteString encodedStage) {
+        return scanOutputs.computeIfAbsent(encodedStage, SyntheticOutput::new);
+    }
+
+    void recordDispatch(String queryId, int taskChunkCount) {
+        counters.getCounter("dispatched_chunks").add(taskChunkCount);
+        dispatches.compute(
+                queryId,
+                (_, earlier) ->
+                        new Dispatch(taskChunkCount + (earlier == null ? 0 : earlier.chunkCount()), System.nanoTime()));
+    }
+
+    Dispatch getDispatch(String queryId) {
+        return dispatches.getOrDefault(queryId, new Dispatch(0, 0));
+    }
+
+    /** Returns the chunk in which the simulated index finds a key. */
+    int locateKey(long key) {
+        return Math.floorMod(key, chunkCount);
+    }
+
+    @Override
+    public void close() {
+        stopWorkers();
+        timer.shutdownNow();
+    }
+
+    /** Finds every key. Requests to yield chunks are acknowledged and have no effect. */
+    private final class SimulatedIndex extends ChunkServiceGrpc.ChunkServiceImplBase {
+        @Override
+        public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
+            ChunkRowsList.Builder rows = ChunkRowsList.newBuilder();
+            request.getKeysList()
+                    .forEach(key ->
+                            rows.addChunksBuilder().setChunk(locateKey(key)).addRows(0));
+            RpcErrors.sendResponse(observer, rows::build);
+        }
+
+        @Override
+        public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
+            RpcErrors.sendResponse(observer, YieldResponse::getDefaultInstance);
+        }
+    }
+
+    /** Reports every replica as present and intact. */
+    private static final class SimulatedReplicas extends ReplicaServiceGrpc.ReplicaServiceImplBase {
+        @Override
+        public void verifyReplicas(ReleaseRecord release, StreamObserver<VerifyReplicasResponse> observer) {
+            RpcErrors.sendResponse(observer, VerifyReplicasResponse::getDefaultInstance);
+        }
+
+        @Override
+        public void getMissingUnits(ReleaseRecord release, StreamObserver<MissingUnits> observer) {
+            RpcErrors.sendResponse(observer, MissingUnits::getDefaultInstance);
+        }
+    }
+}
