@@ -3,8 +3,9 @@ package org.skyshard.cluster.security;
 import com.google.common.collect.ImmutableMap;
 import io.grpc.ChannelCredentials;
 import io.grpc.ServerCredentials;
-import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -68,11 +69,12 @@ public record NodeCredentials(Path directory) {
                 .build();
     }
 
+    /** All channels share one TLS context, which takes tens of milliseconds to build. */
     public ChannelCredentials createChannelCredentials() throws IOException {
-        return TlsChannelCredentials.newBuilder()
+        return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                 .keyManager(resolveFile(CERTIFICATE_FILE), resolveFile(KEY_FILE))
                 .trustManager(resolveFile(AUTHORITY_FILE))
-                .build();
+                .build());
     }
 
     /** Returns ZooKeeper's TLS properties, each key starting with {@code prefix}. */

@@ -31,11 +31,14 @@ final class UnitAssigner {
         Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
-        int offset = query.key().getId().hashCode() + stage.id;
+        int offset = (query.key().getId().hashCode() >>> 8) + stage.id;
+        // Workers with adjacent IDs often share a machine, so a few partitions are spread over the whole list.
+        int stride =
+                Math.max(1, candidates.size() / Math.max(1, stage.getLedger().getPlannedCount()));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
                     ? findNode(stage, unit, query.replicas().getWorkers(unit), 0, isAllowed)
-                    : findNode(stage, unit, candidates, offset + unit, isAllowed);
+                    : findNode(stage, unit, candidates, offset + unit * stride, isAllowed);
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
         return new Assignment(unitsByNode, unassignedUnits);
