@@ -88,6 +88,7 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public JobStatus createJob(
             String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+        long destructionMillis = context.clock().getLatestMillis() + retention.toMillis();
         long millis = context.clock().getMillis();
         String id = JobIds.createId(user, millis);
         JobRecord.Builder builder = JobRecord.newBuilder()
@@ -95,7 +96,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 .setId(id)
                 .setUser(user)
                 .setCreationTime(millis)
-                .setDestructionTime(millis + retention.toMillis());
+                .setDestructionTime(destructionMillis);
         if (start) {
             enqueueJob(builder);
         }
@@ -234,7 +235,7 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public void setDestructionTime(String jobId, Instant time) {
-        long latestMillis = context.clock().getMillis() + retention.toMillis();
+        long latestMillis = context.clock().getLatestMillis() + retention.toMillis();
         changeJob(
                 jobId,
                 record -> record.setDestructionTime(

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.LeaseRequest;
 
@@ -20,6 +21,9 @@ public final class ClusterClock {
     /** Calendar time minus the monotonic clock, in milliseconds. */
     private volatile long offsetMillis = System.currentTimeMillis() - getMonotonicMillis();
 
+    /** Like {@code offsetMillis}, but the later of two middle values. */
+    private volatile long laterOffsetMillis;
+
     private volatile boolean confirmed;
 
     public ClusterClock(NodeRuntime runtime, NodeHealth health) {
@@ -29,6 +33,18 @@ public final class ClusterClock {
 
     public long getMillis() {
         return getMonotonicMillis() + offsetMillis;
+    }
+
+    /** Returns a time for computing an expiry: one wrong clock cannot make it too early. */
+    public long getLatestMillis() {
+        if (!confirmed) {
+            synchronize();
+        }
+        if (!confirmed) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "no worker has been reachable yet to confirm this coordinator's clock");
+        }
+        return getMonotonicMillis() + laterOffsetMillis;
     }
 
     /** Returns true if the time has certainly passed: false until another node's clock has been compared. */
@@ -62,6 +78,7 @@ public final class ClusterClock {
         if (offsets.size() > 1) {
             Collections.sort(offsets);
             offsetMillis = offsets.get((offsets.size() - 1) / 2);
+            laterOffsetMillis = offsets.get(offsets.size() / 2);
             confirmed = true;
         }
     }
