@@ -79,8 +79,9 @@ final class FaultInjector {
             boolean damagesReplicas = step.nodeIds().stream().anyMatch(nodeId -> nodeId.startsWith("worker"))
                     && Set.of(Fault.Kind.EMPTY_DISK, Fault.Kind.OLD_DISK, Fault.Kind.FLIPPED_BYTES)
                             .contains(step.kind());
-            Set<NodeDisks.Replica> files =
-                    damagesReplicas ? NodeDisks.listReplicatedFiles(listWorkerDirectories()) : Set.of();
+            List<List<NodeDisks.Replica>> files = damagesReplicas
+                    ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::hasSeenCompletion)
+                    : List.of();
             long startMicros = clock.getMicros();
             System.out.printf("%.1f s, %s: %s%n", startMicros / 1e6, Instant.now(), step);
             try {
@@ -194,10 +195,10 @@ final class FaultInjector {
         }
     }
 
-    private String waitForRepair(Set<NodeDisks.Replica> files) {
+    private String waitForRepair(List<List<NodeDisks.Replica>> files) {
         long deadlineNanos = System.nanoTime() + REPAIR_TIMEOUT.toNanos();
         while (!files.isEmpty()) {
-            List<NodeDisks.Replica> degraded = NodeDisks.listDegradedFiles(files, listWorkerDirectories());
+            List<List<NodeDisks.Replica>> degraded = NodeDisks.listDegradedFiles(files, listWorkerDirectories());
             if (degraded.isEmpty()) {
                 break;
             }

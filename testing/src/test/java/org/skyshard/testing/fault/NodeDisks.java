@@ -18,15 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.skyshard.cluster.file.LocalFileStore;
 
 /** Reads and damages the data directories of a local cluster. Nodes may create and delete files meanwhile. */
 final class NodeDisks {
     private static final int REPLICA_COUNT = 3;
-    private static final Pattern REPLICATED_FILE =
-            Pattern.compile("files/(releases/.*\\.parquet|jobs/[^/]+/result[^/]*/.*)");
+    private static final Pattern RESULT_FILE = Pattern.compile("files/jobs/([^/]+)/result-(\\d+)/.*");
 
     /** A file's name within a data directory, and the checksum of its contents. */
     record Replica(String name, int checksum) {}
@@ -95,18 +96,37 @@ final class NodeDisks {
         }
     }
 
-    /** Returns the chunk, index and result files that have all their replicas. */
-    static Set<Replica> listReplicatedFiles(List<Path> directories) {
-        Map<Replica, Integer> counts = countReplicas(directories);
-        counts.values().removeIf(count -> count < REPLICA_COUNT);
-        return counts.keySet();
+    /**
+     * Returns the chunk, index and result files that have all their replicas, in groups of which one member must
+     * survive. A chunk or index file is its own group. A completed job's group holds the files of its last epoch: each
+     * result of the workload is one file, and any other comes from an attempt that did not commit.
+     */
+    static List<List<Replica>> listReplicatedFiles(List<Path> directories, Predicate<String> isCompletedJob) {
+        List<List<Replica>> groups = new ArrayList<>();
+        Map<String, TreeMap<Integer, List<Replica>>> resultsByJob = new HashMap<>();
+        countReplicas(directories).forEach((file, count) -> {
+            Matcher result = RESULT_FILE.matcher(file.name());
+            if (!result.matches() && count >= REPLICA_COUNT) {
+                groups.add(List.of(file));
+            } else if (result.matches() && isCompletedJob.test(result.group(1))) {
+                resultsByJob
+                        .computeIfAbsent(result.group(1), _ -> new TreeMap<>())
+                        .computeIfAbsent(Integer.valueOf(result.group(2)), _ -> new ArrayList<>())
+                        .add(file);
+            }
+        });
+        resultsByJob.values().forEach(epochs -> groups.add(epochs.lastEntry().getValue()));
+        return groups;
     }
 
-    /** Returns those of {@code files} that have neither all their replicas nor been deleted everywhere. */
-    static List<Replica> listDegradedFiles(Set<Replica> files, List<Path> directories) {
+    /** Returns the groups without a fully replicated member. A release's file may also be deleted everywhere. */
+    static List<List<Replica>> listDegradedFiles(List<List<Replica>> groups, List<Path> directories) {
         Map<Replica, Integer> counts = countReplicas(directories);
-        return files.stream()
-                .filter(file -> counts.getOrDefault(file, REPLICA_COUNT) < REPLICA_COUNT)
+        return groups.stream()
+                .filter(group -> group.stream()
+                        .allMatch(
+                                file -> counts.getOrDefault(file, file.name().endsWith(".parquet") ? REPLICA_COUNT : 0)
+                                        < REPLICA_COUNT))
                 .toList();
     }
 
@@ -116,7 +136,8 @@ final class NodeDisks {
             for (Path file : listFiles(directory)) {
                 String name = directory.relativize(file).toString();
                 try {
-                    if (REPLICATED_FILE.matcher(name).matches()) {
+                    if (RESULT_FILE.matcher(name).matches()
+                            || (name.startsWith("files/releases/") && name.endsWith(".parquet"))) {
                         counts.merge(
                                 new Replica(
                                         name,

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +34,7 @@ final class RecordingClient implements AutoCloseable {
     private final Generations generations;
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
     private final Instant startTime = Instant.now();
     private final long startNanos = System.nanoTime();
 
@@ -45,6 +48,10 @@ final class RecordingClient implements AutoCloseable {
 
     Instant getStartTime() {
         return startTime;
+    }
+
+    boolean hasSeenCompletion(String jobId) {
+        return completedJobIds.contains(jobId);
     }
 
     long getMicros() {
@@ -72,6 +79,9 @@ final class RecordingClient implements AutoCloseable {
             reply = Reply.createError(Reply.TIMEOUT, "no reply within " + REQUEST_TIMEOUT);
         } catch (InterruptedException interruption) {
             throw Concurrency.restoreInterrupt(interruption);
+        }
+        if (reply.phase().equals("COMPLETED")) {
+            completedJobIds.add(reply.jobId());
         }
         try {
             writer.write(RunRecord.JSON.writeValueAsString(new Event(startMicros, getMicros(), request, reply)) + "\n");
