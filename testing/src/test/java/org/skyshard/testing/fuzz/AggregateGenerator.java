@@ -83,6 +83,11 @@ final class AggregateGenerator {
         Term number = generateNumber(choices, scope);
         String distinct = over.isEmpty() && any.exact() && number.exact() && choices.pickChance(20) ? "DISTINCT " : "";
         double magnitude = number.magnitude() + 1;
+        if (!over.isEmpty() && scope.rowCount() < 2000 && any.exact() && choices.pickChance(12)) {
+            return choices.pickChance(50)
+                    ? new Term(Kind.INTEGER, "COUNT(DISTINCT " + any + suffix, ROW_COUNT_BOUND, true)
+                    : new Term(Kind.DOUBLE, "MEDIAN(" + number + "{@::FLOAT8}" + suffix, magnitude, false);
+        }
         return switch (alternative) {
             case 0, 1 -> new Term(Kind.INTEGER, "COUNT(*" + suffix, ROW_COUNT_BOUND, true);
             case 2, 3 ->

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
@@ -27,6 +28,8 @@ final class Fuzzer {
     private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
     private static final int MAXIMUM_ROW_COUNT = 100_000;
+    private static final Pattern FRAME_LIMIT =
+            Pattern.compile("one frame in a window partition .* memory limit of \\d{1,6} bytes");
     private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
 
     enum Outcome {
@@ -38,6 +41,8 @@ final class Fuzzer {
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
         SKIPPED,
 
+        /** The documented limit that a window frame must fit in memory, in a round that allows about 100 kB. */
+        WINDOW_FRAME_LIMIT_EXCEEDED,
         WRONG_ANSWER,
         ENGINE_FAILED
     }
@@ -211,7 +216,10 @@ final class Fuzzer {
                                 Throwables.getRootCause(failure).getStackTrace())
                         .limit(3)
                         .toList();
-                return new Verdict(Outcome.ENGINE_FAILED, failure + "\n  at " + frames);
+                boolean isFrameLimit = FRAME_LIMIT.matcher(failure.toString()).find();
+                return new Verdict(
+                        isFrameLimit ? Outcome.WINDOW_FRAME_LIMIT_EXCEEDED : Outcome.ENGINE_FAILED,
+                        failure + "\n  at " + frames);
             }
             ResultComparator comparator = new ResultComparator(query);
             Optional<String> difference = comparator.findDifference(actual, expected);

@@ -18,6 +18,9 @@ final class QueryGenerator {
     /** The tables of the WITH clause, each with its name as its text. */
     final List<Query> commonTables = new ArrayList<>();
 
+    /** The scope of an enclosing query that the next SELECT refers to, or null. */
+    Scope pendingOuterScope;
+
     private int aliasCount;
 
     /** A query whose output columns are named c0, c1, ...; {@code uniqueKey} indexes them. */
@@ -145,6 +148,14 @@ final class QueryGenerator {
         StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
         source = relations.generateCommaJoin(choices, source, where);
         Scope scope = source.scope();
+        if (pendingOuterScope != null) {
+            Scope outer = pendingOuterScope;
+            pendingOuterScope = null;
+            RelationGenerator.JoinCondition correlation = relations.generateCondition(filter, outer, scope);
+            if (correlation != null) {
+                where.add(correlation.sql());
+            }
+        }
         if (filter.pickChance(55)) {
             where.add(predicates.generate(filter, scope, filter.pickIndex(3)));
         }

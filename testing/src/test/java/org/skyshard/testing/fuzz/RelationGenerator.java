@@ -246,7 +246,7 @@ final class RelationGenerator {
         return new Source(rows + " (c0, c1, c2, c3)", new Scope(terms, List.of(), rowCount, true));
     }
 
-    private Source createDerivedTable(QueryGenerator.Query query) {
+    Source createDerivedTable(QueryGenerator.Query query) {
         String alias = generator.createAlias();
         List<Term> terms = new ArrayList<>();
         for (Term output : query.outputs()) {

@@ -52,11 +52,11 @@ final class ResultComparator {
             while (end < expected.size() && isTie(expected.get(end - 1), expected.get(end))) {
                 end++;
             }
-            Map<List<Object>, NavigableMap<Double, List<List<Object>>>> ties = new HashMap<>();
+            Map<List<Object>, NavigableMap<Double, Map<List<Object>, Integer>>> ties = new HashMap<>();
             for (List<Object> row : expected.subList(start, end)) {
                 ties.computeIfAbsent(getExactKey(row), _ -> new TreeMap<>())
-                        .computeIfAbsent(sumInexactValues(row, false), _ -> new ArrayList<>())
-                        .add(row);
+                        .computeIfAbsent(sumInexactValues(row, false), _ -> new HashMap<>())
+                        .merge(row.subList(0, outputs.size()), 1, Integer::sum);
             }
             for (; position < actualRows.size() && position + query.offset() < end; position++) {
                 if (actualRows.get(position).size() != outputs.size()) {
@@ -135,18 +135,24 @@ final class ResultComparator {
         return sum;
     }
 
-    private boolean removeMatch(NavigableMap<Double, List<List<Object>>> candidates, List<Object> row) {
+    private boolean removeMatch(NavigableMap<Double, Map<List<Object>, Integer>> candidates, List<Object> row) {
         double sum = sumInexactValues(row, false);
         double tolerance = sumInexactValues(row, true);
         List<Double> keys = new ArrayList<>(
                 candidates.subMap(sum - tolerance, true, sum + tolerance, true).keySet());
         keys.sort(Comparator.comparingDouble(key -> Math.abs(key - sum)));
         for (double key : keys) {
-            List<List<Object>> rows = candidates.get(key);
-            int index = findMatch(rows, row);
-            if (index >= 0) {
-                rows.remove(index);
-                if (rows.isEmpty()) {
+            Map<List<Object>, Integer> rowCounts = candidates.get(key);
+            // The text of the double 95070890 is also that of the REAL 95070888, so prefer the row with the most equal
+            // values.
+            Optional<List<Object>> match = rowCounts.keySet().stream()
+                    .filter(other -> countMatches(row, other) == outputs.size())
+                    .max(Comparator.comparingLong(other -> IntStream.range(0, outputs.size())
+                            .filter(column -> Objects.equals(row.get(column), other.get(column)))
+                            .count()));
+            if (match.isPresent()) {
+                rowCounts.compute(match.get(), (_, count) -> count == 1 ? null : count - 1);
+                if (rowCounts.isEmpty()) {
                     candidates.remove(key);
                 }
                 return true;
@@ -155,28 +161,11 @@ final class ResultComparator {
         return false;
     }
 
-    /** Prefers a row with equal exact values: the text of the double 95070890 is also that of the REAL 95070888. */
-    private int findMatch(List<List<Object>> rows, List<Object> row) {
-        int match = -1;
-        for (int index = rows.size() - 1; index >= 0; index--) {
-            List<Object> other = rows.get(index);
-            if (countMatches(row, other) == outputs.size()) {
-                if (IntStream.range(0, outputs.size())
-                        .allMatch(column ->
-                                !outputs.get(column).exact() || Objects.equals(row.get(column), other.get(column)))) {
-                    return index;
-                }
-                match = Math.max(match, index);
-            }
-        }
-        return match;
-    }
-
     private List<Object> findNearest(
-            Collection<NavigableMap<Double, List<List<Object>>>> candidates, List<Object> row) {
+            Collection<NavigableMap<Double, Map<List<Object>, Integer>>> candidates, List<Object> row) {
         return candidates.stream()
                 .flatMap(map -> map.values().stream())
-                .flatMap(List::stream)
+                .flatMap(rowCounts -> rowCounts.keySet().stream())
                 .max(Comparator.comparingLong(other -> countMatches(row, other)))
                 .orElse(List.of());
     }

@@ -67,6 +67,18 @@ final class SubqueryGenerator {
     private Body generateBody(Choices parent, Scope outer, int correlatedPercent) {
         Choices choices = parent.fork();
         remainingCount--;
+        if (outer.correlatable() && outer.rowCount() < 2000 && choices.pickChance(25)) {
+            // The reference to the outer row lies below a grouping, window, limit, set operation or join.
+            generator.pendingOuterScope = outer;
+            RelationGenerator.Source derived = generator.relations.createDerivedTable(
+                    generator.generateNestedQuery(choices, choices.pickIndex(2)));
+            return new Body(
+                    derived.scope(),
+                    " FROM " + derived.sql()
+                            + (choices.pickChance(30)
+                                    ? " WHERE " + generator.predicates.generate(choices, derived.scope(), 0)
+                                    : ""));
+        }
         RelationGenerator.Source source = choices.pickChance(15) && outer.rowCount() < 1000
                 ? generator.relations.generateFrom(choices, 0)
                 : generator.relations.generateItem(choices, choices.pickChance(25) ? 1 : 0);
