@@ -46,6 +46,7 @@ public final class RunningTask implements FragmentContext {
     private volatile boolean stopped;
     private volatile long eventNanos = startNanos;
     private Runnable stopListener = () -> {};
+    private volatile @Nullable Runnable overrunListener;
     private long inlineByteLimit;
     /** An interactive task has one thread. */
     private long cpuBaselineNanos = -1;
@@ -162,6 +163,14 @@ public final class RunningTask implements FragmentContext {
         newListener.run();
     }
 
+    /**
+     * Makes the task stop when its {@link SliceTimer} expires, after running the listener. The owner then assigns its
+     * remaining units again.
+     */
+    public void stopOnSliceOverrun(Runnable newListener) {
+        overrunListener = newListener;
+    }
+
     public boolean isStopped() {
         return stopped;
     }
@@ -207,6 +216,11 @@ public final class RunningTask implements FragmentContext {
             if (cpuNanos - cpuBaselineNanos > INTERACTIVE_CPU_NANOS) {
                 stop(TaskEvent.newBuilder().setDemoted(true));
             }
+        }
+        Runnable overrun = overrunListener;
+        if (overrun != null && SliceTimer.hasOverrun(this)) {
+            overrun.run();
+            stop(TaskEvent.newBuilder());
         }
         if (stopped) {
             throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped");
