@@ -31,14 +31,19 @@ public final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapMegabytes + "m",
-                "-Xms" + Math.min(heapMegabytes, 96) + "m",
+                // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
+                // long.
+                "-Xms" + heapMegabytes / 2 + "m",
+                "-XX:NewSize=" + heapMegabytes / 4 + "m",
                 "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
+                // Vector API code is up to 700 times slower until it is compiled.
+                "-XX:CICompilerCount=" + Math.clamp(coreCount, 2, 16),
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 // Column buffers below half a region are allocated in the young generation.
                 "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 32) + "m",
-                // An idle node returns its heap to the operating system.
+                // An idle node returns its heap above the initial size to the operating system.
                 "-XX:G1PeriodicGCInterval=20000",
                 "-XX:MinHeapFreeRatio=30",
                 "-XX:MaxHeapFreeRatio=60",

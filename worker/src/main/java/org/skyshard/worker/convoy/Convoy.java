@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class Convoy {
     /** A shorter backlog finishes before another worker could attach to it. */
     private static final long MINIMUM_YIELD_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A shorter load does not wait for a disk, and costs little more than its handoff to a loader thread. */
+    private static final long CACHED_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     /**
      * Tasks with equal keys share a convoy.
      *
@@ -44,21 +48,24 @@ final class Convoy {
     final @Nullable SharedScan[] sharedScans;
 
     boolean gathering;
-    int loadingVisitCount;
     int openVisitCount;
-    long openByteCount;
     /** Processor time for each rider. The convoy with the least runs next. */
     double virtualNanos;
 
+    private final ConvoySettings settings;
+    private int loadingVisitCount;
+    private long openByteCount;
+    private double nanosPerLoad = CACHED_LOAD_NANOS;
     private int nextChunk;
     private long finishNanos = System.nanoTime();
     private double nanosPerVisit;
     private final long creationNanos = System.nanoTime();
     private long arrivalNanos;
 
-    Convoy(Key key, int threadCount) {
+    Convoy(Key key, ConvoySettings settings) {
+        this.settings = settings;
         this.key = key;
-        this.sharedScans = new SharedScan[threadCount];
+        this.sharedScans = new SharedScan[settings.threadCount()];
     }
 
     void addTask(ScanTask task) {
@@ -75,6 +82,33 @@ final class Convoy {
                 ? 0
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS)
                         - System.nanoTime();
+    }
+
+    /** Returns whether a slice is ready, or a scan thread may begin a visit and load its chunk. */
+    boolean hasScanThreadWork() {
+        return !readyVisits.isEmpty()
+                || nanosPerLoad < CACHED_LOAD_NANOS && canBeginVisit() && getGatheringNanos() <= 0;
+    }
+
+    /**
+     * Returns whether a loader thread should load another chunk. A deeper queue would delay newly attached tasks, since a
+     * visit's riders are fixed when its read begins.
+     */
+    boolean needsReadAhead() {
+        if (nanosPerLoad < CACHED_LOAD_NANOS || !canBeginVisit()) {
+            return false;
+        }
+        int queuedSliceCount = 0;
+        for (ChunkVisit visit : readyVisits) {
+            queuedSliceCount += Objects.requireNonNull(visit.loaded).slices().size() - visit.startedSliceCount;
+        }
+        return loadingVisitCount + readyVisits.size() < 2
+                || loadingVisitCount + queuedSliceCount < 2 * settings.threadCount()
+                        && loadingVisitCount < settings.threadCount();
+    }
+
+    private boolean canBeginVisit() {
+        return !tasks.isEmpty() && (openVisitCount < 2 || openByteCount < settings.readAheadBytes());
     }
 
     /** Advances the elevator to the next chunk that a task needs. Requires a task. */
@@ -99,6 +133,11 @@ final class Convoy {
         openVisitCount++;
         openByteCount += visit.byteCount;
         return visit;
+    }
+
+    void finishLoad(long nanos) {
+        loadingVisitCount--;
+        nanosPerLoad += (nanos - nanosPerLoad) / 8;
     }
 
     void finishVisit(ChunkVisit visit) {

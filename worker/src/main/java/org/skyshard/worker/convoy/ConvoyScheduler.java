@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
@@ -21,22 +20,21 @@ import org.skyshard.worker.convoy.ChunkLoader.LoadedChunk;
 
 /**
  * Runs all of a worker's scans as convoys. Loader threads read chunks ahead of the scan threads, which take one slice
- * at a time from the convoy that has had the least of its share of processor time.
+ * at a time from the convoy that has had the least of its share of processor time. While a convoy's chunks are cached, the scan
+ * threads load them too.
  *
  * <p>One lock guards all scheduling state. Reading, executing, sealing and sending happen outside it.
  */
 public final class ConvoyScheduler implements AutoCloseable {
     private static final int MAXIMUM_TIER = 2;
 
-    private record SliceWork(ChunkVisit visit, LoadedChunk chunk, Slice slice) {}
-
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
-    private final ReentrantLock lock = new ReentrantLock();
-    private final Condition sliceReady = lock.newCondition();
     private final Map<Convoy.Key, Convoy> convoys = new LinkedHashMap<>();
     private final ExecutorService backgroundThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("convoy-io"));
+    private final SchedulerLock lock = new SchedulerLock(backgroundThreads);
+    private final Condition workAvailable = lock.createCondition();
     private final ExecutorService scanThreads;
     private final TaskCompleter completer = new TaskCompleter(this::isIdle);
     private double virtualNanos;
@@ -57,19 +55,19 @@ public final class ConvoyScheduler implements AutoCloseable {
     public void attach(RunningTask running, Fragment fragment, ChunkLoader loader) {
         ScanTask task = new ScanTask(running, fragment, loader);
         String sliceTable = task.stage.getSliceTable();
-        runLocked(() -> joinConvoy(
+        lock.runLocked(() -> joinConvoy(
                 task,
                 new Convoy.Key(
                         running.getRequest().getManifestHash(),
                         sliceTable,
                         task.columns.includesChildOf(sliceTable),
                         settings.sharing() ? 0 : --unsharedConvoyCount)));
-        running.setStopListener(() -> runLocked(() -> detach(task)));
+        running.setStopListener(() -> lock.runLocked(() -> detach(task)));
     }
 
     /** Gives up, for all queries together, some of the chunks of which the successor has a replica. */
     public void yieldChunks(String manifestHash, RoaringBitmap candidates, String successorId) {
-        runLocked(() -> {
+        lock.runLocked(() -> {
             for (Convoy convoy : List.copyOf(convoys.values())) {
                 if (convoy.key.manifestHash().equals(manifestHash)) {
                     RoaringBitmap chunks = convoy.selectYieldedChunks(candidates);
@@ -88,14 +86,14 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
         task.pendingChunks.andNot(chunks);
         task.referenceCount.incrementAndGet();
-        backgroundThreads.execute(() -> completer.returnChunks(task, chunks, null, successorId));
+        lock.executeAfterRelease(() -> completer.returnChunks(task, chunks, null, successorId));
         if (task.pendingChunks.isEmpty()) {
             detach(task);
         }
     }
 
     private void joinConvoy(ScanTask task, Convoy.Key key) {
-        Convoy convoy = convoys.computeIfAbsent(key, _ -> new Convoy(key, settings.threadCount()));
+        Convoy convoy = convoys.computeIfAbsent(key, _ -> new Convoy(key, settings));
         convoy.addTask(task);
         task.convoy = convoy;
         beginVisits(convoy);
@@ -112,10 +110,10 @@ public final class ConvoyScheduler implements AutoCloseable {
         removeIfUnused(convoy);
         OpenPartial partial = task.closePartial();
         if (partial != null) {
-            backgroundThreads.execute(() -> completer.sealPartial(partial));
+            lock.executeAfterRelease(() -> completer.sealPartial(partial));
         }
         if (task.referenceCount.decrementAndGet() == 0) {
-            backgroundThreads.execute(() -> completer.finishTask(task));
+            lock.executeAfterRelease(() -> completer.finishTask(task));
         }
     }
 
@@ -131,23 +129,31 @@ public final class ConvoyScheduler implements AutoCloseable {
             resumeAfterGathering(convoy, gatheringNanos);
             return;
         }
-        while (!convoy.tasks.isEmpty() && hasReadAheadCapacity(convoy)) {
-            ChunkVisit visit = convoy.beginVisit();
-            for (OpenPartial rider : visit.riders) {
-                if (rider.task.pendingChunks.isEmpty()) {
-                    detach(rider.task);
-                }
-            }
-            backgroundThreads.execute(() -> loadChunk(visit));
+        while (convoy.needsReadAhead()) {
+            lock.executeAfterRelease(beginVisit(convoy));
         }
+        if (convoy.hasScanThreadWork()) {
+            workAvailable.signal();
+        }
+    }
+
+    /** Returns the action that loads the visit's chunk. */
+    private Runnable beginVisit(Convoy convoy) {
+        ChunkVisit visit = convoy.beginVisit();
+        for (OpenPartial rider : visit.riders) {
+            if (rider.task.pendingChunks.isEmpty()) {
+                detach(rider.task);
+            }
+        }
+        return () -> loadChunk(visit);
     }
 
     private void resumeAfterGathering(Convoy convoy, long delayNanos) {
         if (!convoy.gathering) {
             convoy.gathering = true;
-            backgroundThreads.execute(() -> {
+            lock.executeAfterRelease(() -> {
                 LockSupport.parkNanos(delayNanos);
-                runLocked(() -> {
+                lock.runLocked(() -> {
                     convoy.gathering = false;
                     beginVisits(convoy);
                 });
@@ -155,36 +161,24 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
     }
 
-    /** A deeper queue would delay newly attached tasks, since a visit's riders are fixed when its read begins. */
-    private boolean hasReadAheadCapacity(Convoy convoy) {
-        int queuedSliceCount = 0;
-        for (ChunkVisit visit : convoy.readyVisits) {
-            queuedSliceCount += Objects.requireNonNull(visit.loaded).slices().size() - visit.startedSliceCount;
-        }
-        int visitCount = convoy.loadingVisitCount + convoy.readyVisits.size();
-        return convoy.openVisitCount < 2
-                || convoy.openByteCount < settings.readAheadBytes()
-                        && (visitCount < 2
-                                || convoy.loadingVisitCount + queuedSliceCount < 2 * settings.threadCount()
-                                        && convoy.loadingVisitCount < settings.threadCount());
-    }
-
     private void loadChunk(ChunkVisit visit) {
         Convoy convoy = visit.convoy;
+        long startNanos = System.nanoTime();
         try {
             visit.loaded = visit.getLoader().load(visit.chunk, convoy.key.sliceTable(), visit.columns);
         } catch (RuntimeException | Error e) {
             visit.failure = SkyshardException.classify(e);
         }
         LoadedChunk loaded = visit.loaded;
+        long loadNanos = System.nanoTime() - startNanos;
         boolean executable = loaded != null && !loaded.slices().isEmpty();
-        runLocked(() -> {
-            convoy.loadingVisitCount--;
+        lock.runLocked(() -> {
+            convoy.finishLoad(loadNanos);
             if (executable) {
                 // A convoy that waited for the disk or for tasks gains no credit.
                 convoy.virtualNanos = Math.max(convoy.virtualNanos, virtualNanos);
                 convoy.readyVisits.add(visit);
-                sliceReady.signal();
+                workAvailable.signal();
                 beginVisits(convoy);
             }
         });
@@ -196,61 +190,68 @@ public final class ConvoyScheduler implements AutoCloseable {
     private void runScanThread(int threadIndex) {
         SliceRunner runner = new SliceRunner(threadIndex);
         try {
-            while (true) {
-                SliceWork work = takeSlice();
-                long startNanos = System.nanoTime();
-                SkyshardException failure =
-                        runner.executeSlice(work.visit(), work.chunk().data(), work.slice());
-                long nanos = System.nanoTime() - startNanos;
-                counters.scanNanos().add(nanos);
-                if (finishSlice(work, runner, nanos, failure)) {
-                    finishVisit(work.visit());
-                }
+            while (!Thread.interrupted()) {
+                takeWork(runner).run();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private SliceWork takeSlice() throws InterruptedException {
-        lock.lockInterruptibly();
+    /** Waits for a slice to execute, or for a cached chunk to load. */
+    private Runnable takeWork(SliceRunner runner) throws InterruptedException {
+        lock.acquire();
         try {
             Convoy convoy = selectConvoy();
             while (convoy == null) {
-                sliceReady.await();
+                workAvailable.await();
                 convoy = selectConvoy();
             }
-            virtualNanos = Math.max(virtualNanos, convoy.virtualNanos);
-            ChunkVisit visit = convoy.readyVisits.element();
-            LoadedChunk chunk = Objects.requireNonNull(visit.loaded);
-            Slice slice = chunk.slices().get(visit.startedSliceCount++);
-            if (visit.startedSliceCount == chunk.slices().size()) {
-                convoy.readyVisits.remove();
-            }
-            beginVisits(convoy);
+            Runnable work = convoy.readyVisits.isEmpty() ? beginVisit(convoy) : beginSlice(convoy, runner);
             if (selectConvoy() != null) {
-                sliceReady.signal();
+                workAvailable.signal();
             }
-            return new SliceWork(visit, chunk, slice);
+            return work;
         } finally {
-            lock.unlock();
+            lock.release();
         }
     }
 
     private @Nullable Convoy selectConvoy() {
         Convoy selected = null;
         for (Convoy convoy : convoys.values()) {
-            if (!convoy.readyVisits.isEmpty() && (selected == null || convoy.virtualNanos < selected.virtualNanos)) {
+            if ((selected == null || convoy.virtualNanos < selected.virtualNanos) && convoy.hasScanThreadWork()) {
                 selected = convoy;
             }
         }
         return selected;
     }
 
-    /** Returns true if this was the visit's last slice. */
-    private boolean finishSlice(SliceWork work, SliceRunner runner, long nanos, @Nullable SkyshardException failure) {
-        ChunkVisit visit = work.visit();
-        lock.lock();
+    private Runnable beginSlice(Convoy convoy, SliceRunner runner) {
+        virtualNanos = Math.max(virtualNanos, convoy.virtualNanos);
+        ChunkVisit visit = convoy.readyVisits.element();
+        LoadedChunk chunk = Objects.requireNonNull(visit.loaded);
+        Slice slice = chunk.slices().get(visit.startedSliceCount++);
+        if (visit.startedSliceCount == chunk.slices().size()) {
+            convoy.readyVisits.remove();
+        }
+        beginVisits(convoy);
+        return () -> executeSlice(runner, visit, chunk, slice);
+    }
+
+    private void executeSlice(SliceRunner runner, ChunkVisit visit, LoadedChunk chunk, Slice slice) {
+        long startNanos = System.nanoTime();
+        SkyshardException failure = runner.executeSlice(visit, chunk.data(), slice);
+        long nanos = System.nanoTime() - startNanos;
+        counters.scanNanos().add(nanos);
+        if (finishSlice(visit, runner, nanos, failure) == chunk.slices().size()) {
+            finishVisit(visit);
+        }
+    }
+
+    /** Returns the visit's count of finished slices. */
+    private int finishSlice(ChunkVisit visit, SliceRunner runner, long nanos, @Nullable SkyshardException failure) {
+        lock.acquire();
         try {
             runner.chargeTasks();
             // Each query has an equal share of the processors, and a convoy has the shares of its riders.
@@ -258,9 +259,9 @@ public final class ConvoyScheduler implements AutoCloseable {
             if (failure != null) {
                 visit.failure = failure;
             }
-            return ++visit.finishedSliceCount == work.chunk().slices().size();
+            return ++visit.finishedSliceCount;
         } finally {
-            lock.unlock();
+            lock.release();
         }
     }
 
@@ -278,7 +279,7 @@ public final class ConvoyScheduler implements AutoCloseable {
             }
         }
         List<OpenPartial> completePartials = new ArrayList<>();
-        runLocked(() -> {
+        lock.runLocked(() -> {
             for (OpenPartial rider : visit.riders) {
                 if (failure != null) {
                     rider.chunks.remove(visit.chunk);
@@ -310,20 +311,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private boolean isIdle() {
-        lock.lock();
+        lock.acquire();
         try {
             return convoys.values().stream().allMatch(convoy -> convoy.tasks.isEmpty());
         } finally {
-            lock.unlock();
-        }
-    }
-
-    private void runLocked(Runnable action) {
-        lock.lock();
-        try {
-            action.run();
-        } finally {
-            lock.unlock();
+            lock.release();
         }
     }
 
