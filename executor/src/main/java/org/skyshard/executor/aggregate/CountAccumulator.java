@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Prefetch;
 import org.skyshard.plan.AggregateCall;
 
 /** Counts the rows in which no argument is NULL. Other accumulators use it for their own row counts. */
@@ -49,6 +50,7 @@ final class CountAccumulator implements Accumulator {
     void addAllPositions(Grouping grouping) {
         int[] groupIds = grouping.getGroupIds();
         long[] output = counts;
+        Prefetch.loadArray(output, grouping.getCount());
         for (int i = 0, count = grouping.getCount(); i < count; i++) {
             output[groupIds[i]]++;
         }

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
+import org.skyshard.common.vector.Prefetch;
 
 /**
  * An exact fixed-point sum for each group. Limb k has the weight 2^(origin + 50 k) and is one array over all groups.
@@ -189,6 +190,7 @@ final class ExactSums {
 
     private void addRowDigits(int limbIndex, long[] digits, int[] groupIds, int count) {
         long[] limb = getLimb(limbIndex);
+        Prefetch.loadArray(limb, count);
         for (int i = 0; i < count; i++) {
             addDigit(limb, limbIndex, groupIds[i], digits[i]);
         }

@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Prefetch;
 
 /**
  * Assigns the positions of {@link InputRows} to groups: either one group ID for each position, or one for each run of
@@ -143,6 +144,7 @@ final class Grouping {
             return;
         }
         int[] ids = getGroupIds();
+        Prefetch.loadArray(maxima, count);
         for (int i = 0; i < count; i++) {
             if (keys[i] > maxima[ids[i]]) {
                 maxima[ids[i]] = keys[i];

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.PredicateKernels;
@@ -50,6 +51,7 @@ public final class RowTests implements Kernel {
             packedSets = transposeSets();
         }
         int[] table = packedSets;
+        Prefetch.loadArray(table, rowCount);
         int[] rows = ((IntColumn) arguments[0]).values();
         int[] results = output.getInts(rowCount);
         for (int index = 0; index < rowCount; index++) {

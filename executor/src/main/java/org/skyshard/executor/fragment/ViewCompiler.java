@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.expression.Conditions;
 import org.skyshard.executor.expression.Conversions;
 import org.skyshard.executor.expression.ExpressionCompiler;
@@ -144,8 +145,10 @@ final class ViewCompiler {
         List<Node> columns = new ArrayList<>();
         for (ColumnVector column : dimension.columns()) {
             DataType type = PlanTypes.toDataType(scan.getOutputTypes(columns.size()));
-            Kernel kernel = (arguments, rowCount, output) ->
-                    output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
+            Kernel kernel = (arguments, rowCount, output) -> {
+                Prefetch.loadVector(column, rowCount);
+                return output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
+            };
             columns.add(graph.applyOperation(column, new Operation(kernel, type, Operation.SCALAR_NANOS), rows));
         }
         long[] selectedRows = dimension.selectedRows();

@@ -13,6 +13,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Prefetch;
 import org.skyshard.common.vector.Vectors;
 
 /**
@@ -109,6 +110,7 @@ final class DenseGroupCache {
         }
 
         DenseKernels.zeroNegatives(cells, cellCount);
+        Prefetch.loadArray(cellGroups, count);
         if (cellsAreByRow && cellCount > count) {
             loadGroups(cellGroups, cells, rows, count, groupIds);
         } else {

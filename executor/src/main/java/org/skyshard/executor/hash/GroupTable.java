@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Prefetch;
 
 /**
  * Maps keys to group IDs 0, 1, 2, ... in order of first insertion. NULL equals NULL, and -0.0 equals 0.0. Without key
@@ -109,6 +110,7 @@ public final class GroupTable {
      */
     private void probeFirstSlots(long[][] words, int wordCount, long[] hashes, int count, int[] groupIds) {
         long[] table = slots;
+        Prefetch.loadArray(table, count);
         int mask = table.length - 2;
         int shift = Long.numberOfLeadingZeros(mask);
         for (int i = 0; i < count; i++) {

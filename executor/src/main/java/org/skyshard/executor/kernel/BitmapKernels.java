@@ -6,6 +6,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Prefetch;
 
 /**
  * SIMD loops that test each of {@code rowCount} values and overwrite a bitmap with the outcomes. NaN passes no test. Each
@@ -189,6 +190,7 @@ final class BitmapKernels {
 
     /** Tests bit {@code code + 1} of {@code table}. */
     static void lookUpTable(long[] table, int[] codes, int rowCount, long[] bitmap) {
+        Prefetch.loadArray(table, rowCount);
         for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
             long bits = 0;
             int endRow = Math.min(rowCount, firstRow + Long.SIZE);
