@@ -127,10 +127,15 @@ final class Fuzzer {
         }
 
         private void runQuery(int firstIndex) {
-            // An empty answer proves little, so most queries that have one are replaced.
-            int index = isAnswerEmpty(firstIndex) ? firstIndex + options.queriesPerRound() : firstIndex;
+            int index = firstIndex;
             GeneratedQuery query = generateQuery(index, Set.of(), new ArrayList<>());
-            Verdict verdict = checkQuery(query);
+            Verdict verdict = checkQuery(query, true);
+            // An empty answer proves little, so a query that has one, or none, is replaced once.
+            if (verdict.outcome() == Outcome.SKIPPED) {
+                index += options.queriesPerRound();
+                query = generateQuery(index, Set.of(), new ArrayList<>());
+                verdict = checkQuery(query, false);
+            }
             counts.merge(verdict.outcome(), 1, Integer::sum);
             if (verdict.outcome() == Outcome.PASSED || verdict.outcome() == Outcome.PASSED_EMPTY) {
                 return;
@@ -156,15 +161,6 @@ final class Fuzzer {
             }
         }
 
-        private boolean isAnswerEmpty(int index) {
-            try {
-                return fetchRows(reference, generateQuery(index, Set.of(), new ArrayList<>()), 1)
-                        .isEmpty();
-            } catch (SQLException _) {
-                return true;
-            }
-        }
-
         private GeneratedQuery generateQuery(int index, Set<Long> simplifiedIds, List<Long> visitedIds) {
             return QueryGenerator.generate(catalog, new Choices(seed << 32 | index, simplifiedIds, visitedIds));
         }
@@ -182,7 +178,7 @@ final class Fuzzer {
                 simplifiedIds.add(id);
                 GeneratedQuery candidate = generateQuery(index, simplifiedIds, candidateIds);
                 Verdict candidateVerdict =
-                        candidate.sql().length() < query.sql().length() ? checkQuery(candidate) : null;
+                        candidate.sql().length() < query.sql().length() ? checkQuery(candidate, false) : null;
                 step += candidateVerdict == null ? 0 : 1;
                 if (candidateVerdict != null && candidateVerdict.getSignature().equals(verdict.getSignature())) {
                     query = candidate;
@@ -198,7 +194,7 @@ final class Fuzzer {
                     verdict.outcome(), seed, index, verdict.detail(), query.sql(), query.referenceSql());
         }
 
-        private Verdict checkQuery(GeneratedQuery query) {
+        private Verdict checkQuery(GeneratedQuery query, boolean skipsEmptyAnswer) {
             List<List<Object>> expected;
             try {
                 expected = executeReference(reference, query);
@@ -206,6 +202,9 @@ final class Fuzzer {
                 return new Verdict(
                         Outcome.SKIPPED,
                         failure.getMessage().lines().findFirst().orElse(""));
+            }
+            if (skipsEmptyAnswer && expected.isEmpty()) {
+                return new Verdict(Outcome.SKIPPED, "the answer is empty");
             }
             List<? extends List<?>> actual;
             try {
