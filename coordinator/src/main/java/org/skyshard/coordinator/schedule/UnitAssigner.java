@@ -16,6 +16,8 @@ final class UnitAssigner {
     /** A single-unit stage with a larger input runs on a worker, to keep the coordinator free for lookups. */
     private static final long MAXIMUM_LOCAL_INPUT_BYTES = 8 << 20;
 
+    private static final int MINIMUM_CONSUMER_COUNT = 32;
+
     /** {@code unassignedUnits} have no usable node. */
     record Assignment(Map<String, RoaringBitmap> unitsByNode, RoaringBitmap unassignedUnits) {}
 
@@ -31,14 +33,20 @@ final class UnitAssigner {
         Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
+        // A consumer connects to every producer. All queries draw their consumers from the same few workers, so that
+        // the
+        // connections are reused and do not become a full mesh. Those are evenly spaced, since adjacent IDs share a
+        // machine.
+        int stride = Integer.highestOneBit(Math.max(
+                1,
+                candidates.size()
+                        / Math.max(MINIMUM_CONSUMER_COUNT, stage.getLedger().getPlannedCount())));
         int offset = (query.key().getId().hashCode() >>> 8) + stage.id;
-        // Workers with adjacent IDs often share a machine, so a few partitions are spread over the whole list.
-        int stride =
-                Math.max(1, candidates.size() / Math.max(1, stage.getLedger().getPlannedCount()));
+        int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
                     ? findNode(stage, unit, query.replicas().getWorkers(unit), 0, isAllowed)
-                    : findNode(stage, unit, candidates, offset + unit * stride, isAllowed);
+                    : findNode(stage, unit, candidates, (offset + unit) % consumerCount * stride, isAllowed);
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
         return new Assignment(unitsByNode, unassignedUnits);
