@@ -1,5 +1,8 @@
 package org.skyshard.worker;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.exchange.task.RunningTask;
@@ -16,6 +19,11 @@ public final class WorkerNode implements AutoCloseable {
     private final NodeRuntime runtime;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
+    /** Has its own threads, for the queries whose slices are too long to share threads with others. */
+    private final ConvoyScheduler expensiveConvoys;
+
+    private final Cache<String, Boolean> expensiveQueryIds =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
     private final LookupRunner lookups;
     private final TaskExecutor executor;
     private final IngestService ingest;
@@ -24,12 +32,13 @@ public final class WorkerNode implements AutoCloseable {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
         this.storage = new WorkerStorage(runtime);
-        this.convoys = new ConvoyScheduler(
-                new ConvoySettings(
-                        configuration.settings().getInt("scan.threads", configuration.coreCount()),
-                        configuration.settings().getBytes("scan.read_ahead", configuration.memoryBytes() / 8),
-                        configuration.settings().getBoolean("scan.sharing", true)),
-                ConvoyCounters.create(runtime.getCounters()::getCounter));
+        ConvoySettings settings = new ConvoySettings(
+                configuration.settings().getInt("scan.threads", configuration.coreCount()),
+                configuration.settings().getBytes("scan.read_ahead", configuration.memoryBytes() / 8),
+                configuration.settings().getBoolean("scan.sharing", true));
+        ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
+        this.convoys = new ConvoyScheduler(settings, counters);
+        this.expensiveConvoys = new ConvoyScheduler(settings, counters);
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(runtime, storage, this::runChunkTask);
         this.ingest = new IngestService(runtime);
@@ -38,10 +47,15 @@ public final class WorkerNode implements AutoCloseable {
     private void runChunkTask(RunningTask task, Fragment fragment) {
         if (task.getRequest().getInteractive()) {
             lookups.runTask(task, fragment);
-        } else {
-            convoys.attach(
-                    task, fragment, storage.createLoader(task.getRequest().getManifestHash()));
+            return;
         }
+        String queryId = task.getRequest().getQuery().getId();
+        boolean expensive = expensiveQueryIds.getIfPresent(queryId) != null;
+        if (!expensive) {
+            task.stopOnSliceOverrun(() -> expensiveQueryIds.put(queryId, true));
+        }
+        (expensive ? expensiveConvoys : convoys)
+                .attach(task, fragment, storage.createLoader(task.getRequest().getManifestHash()));
     }
 
     public void start() {
@@ -55,6 +69,7 @@ public final class WorkerNode implements AutoCloseable {
         ingest.close();
         executor.close();
         convoys.close();
+        expensiveConvoys.close();
         storage.close();
     }
 }

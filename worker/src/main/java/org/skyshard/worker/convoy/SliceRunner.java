@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.exchange.task.SliceTimer;
 import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
 import org.skyshard.executor.SharedScan;
@@ -32,7 +33,7 @@ final class SliceRunner {
         SkyshardException chunkFailure = null;
         try {
             if (!instances.isEmpty()) {
-                getSharedScan(visit.convoy).execute(chunk, slice, instances);
+                SliceTimer.runSlice(() -> getSharedScan(visit.convoy).execute(chunk, slice, instances));
             }
         } catch (RuntimeException | Error e) {
             visit.convoy.sharedScans[threadIndex] = null;
