@@ -25,6 +25,13 @@ public interface JobService {
     /** Returns at most {@code limit} of the user's jobs, newest first. */
     List<JobStatus> listJobs(String user, int limit);
 
+    /** Returns the user's QUEUED and EXECUTING jobs, newest first. The cost need not grow with the retained jobs. */
+    default List<JobStatus> listActiveJobs(String user) {
+        return listJobs(user, Integer.MAX_VALUE).stream()
+                .filter(job -> job.phase() == JobPhase.QUEUED || job.phase() == JobPhase.EXECUTING)
+                .toList();
+    }
+
     /** Adds parameters and uploads to a PENDING job. */
     void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads);
 

@@ -34,6 +34,10 @@ public final class JobIds {
         return ROOT + "/" + id.replace('-', '/');
     }
 
+    static String getDirectoryPath(String id) {
+        return getRecordPath(id.substring(0, id.lastIndexOf('-')));
+    }
+
     /** The inverse of {@link #getRecordPath}. */
     static String getId(String recordPath) {
         return recordPath.substring(ROOT.length() + 1).replace('/', '-');

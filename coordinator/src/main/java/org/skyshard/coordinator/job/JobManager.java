@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.Subscription;
@@ -51,6 +54,8 @@ public final class JobManager implements JobService, AutoCloseable {
     /** An owner's directory in the metadata store must stay listable. */
     private static final int MAXIMUM_ACTIVE_JOB_COUNT = 10_000;
 
+    private static final int CONCURRENT_DIRECTORY_COUNT = 16;
+
     private final JobContext context;
     private final JobStore store;
     private final JobFiles files;
@@ -58,6 +63,7 @@ public final class JobManager implements JobService, AutoCloseable {
     private final JobSupervisor supervisor;
     private final JobSweeper sweeper;
     private final PeriodicTask sweeping;
+    private Subscription jobWatch = () -> {};
 
     public JobManager(
             NodeRuntime runtime,
@@ -82,6 +88,7 @@ public final class JobManager implements JobService, AutoCloseable {
         context.runtime().addService(supervisor);
         context.runtime().getCounters().registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
+        jobWatch = sweeper.watchJobs();
         sweeping.start();
     }
 
@@ -208,18 +215,45 @@ public final class JobManager implements JobService, AutoCloseable {
     public List<JobStatus> listJobs(String user, int limit) {
         context.runtime().getMetadataStore().awaitWriteBarrier();
         List<JobRecord> records = new ArrayList<>();
-        for (String minutePath : store.listPaths(JobIds.getUserPath(user))) {
+        for (List<String> minutePaths :
+                Lists.partition(store.listPaths(JobIds.getUserPath(user)), CONCURRENT_DIRECTORY_COUNT)) {
             if (records.size() >= limit) {
                 break;
             }
-            store.listPaths(minutePath)
-                    .forEach(path -> store.findRecord(JobIds.getId(path))
-                            .filter(record ->
-                                    !record.getDeleted() && record.getUser().equals(user))
-                            .ifPresent(records::add));
+            Concurrency.mapInParallel(
+                            minutePaths,
+                            path -> readRecords(
+                                    user, store.listPaths(path).stream().map(JobIds::getId)))
+                    .forEach(records::addAll);
         }
-        return records.stream()
-                .sorted(Comparator.comparingLong(JobRecord::getCreationTime).reversed())
+        return toNewestStatuses(records.stream(), limit);
+    }
+
+    @Override
+    public List<JobStatus> listActiveJobs(String user) {
+        context.runtime().getMetadataStore().awaitWriteBarrier();
+        // One pass over the owners can miss a job that moves to an owner that it has already listed.
+        Stream<String> ids = Stream.generate(store::listOwners)
+                .limit(2)
+                .flatMap(List::stream)
+                .flatMap(owner -> store.listOwnedJobs(owner).stream())
+                .distinct();
+        String userPath = JobIds.getUserPath(user);
+        return toNewestStatuses(
+                readRecords(user, ids.filter(id -> JobIds.getRecordPath(id).startsWith(userPath))).stream()
+                        .filter(JobStore::isActive),
+                Integer.MAX_VALUE);
+    }
+
+    private List<JobRecord> readRecords(String user, Stream<String> ids) {
+        return ids.flatMap(id -> store.findRecord(id).stream())
+                .filter(record -> !record.getDeleted() && record.getUser().equals(user))
+                .toList();
+    }
+
+    private List<JobStatus> toNewestStatuses(Stream<JobRecord> records, int limit) {
+        return records.sorted(
+                        Comparator.comparingLong(JobRecord::getCreationTime).reversed())
                 .limit(limit)
                 .map(this::toStatus)
                 .toList();
@@ -362,6 +396,7 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public void close() {
         sweeping.close();
+        jobWatch.close();
         supervisor.close();
     }
 }

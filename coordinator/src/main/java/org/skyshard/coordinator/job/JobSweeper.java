@@ -1,33 +1,72 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** Expires jobs, deletes the files of deleted ones, and repairs those of the rest. Each coordinator sweeps its share. */
+/**
+ * Expires jobs, deletes the files of deleted ones, and repairs those of the rest. Each coordinator sweeps its share of
+ * the directories. It reads them once into a {@link MaintenanceIndex}, which a watch then keeps current, so the requests
+ * of a sweep do not grow with the number of retained jobs. One thread sweeps.
+ */
 final class JobSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(JobSweeper.class);
     /** How long a tombstone waits for a worker that holds its files and is down. */
     private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
 
-    private final JobContext context;
-    /** Files whose holders are all registered are verified only once in this many sweeps. */
-    private final long sweepsPerVerification;
+    private static final int LOADED_DIRECTORIES_PER_SWEEP = 10_000;
+    private static final int WARNINGS_PER_SWEEP = 10;
+    /** Stands for the files of a job whose list of files cannot be read, and makes it under-replicated. */
+    private static final List<FileReferenceMessage> UNKNOWN_FILES = List.of(FileReferenceMessage.getDefaultInstance());
 
-    private List<String> sweptCoordinators = List.of();
-    private Set<String> sweptWorkers = Set.of();
-    private int sweepCount;
+    private record Share(int coordinatorIndex, int coordinatorCount) {
+        boolean containsDirectory(String path) {
+            return Math.floorMod(path.hashCode(), coordinatorCount) == coordinatorIndex;
+        }
+
+        boolean containsJob(String id) {
+            return containsDirectory(JobIds.getDirectoryPath(id));
+        }
+    }
+
+    private final JobContext context;
+    private final MaintenanceIndex index;
+    private final Deque<String> unloadedDirectories = new ArrayDeque<>();
+    private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean changesMissed = new AtomicBoolean();
+    private @Nullable Share listedShare;
 
     JobSweeper(JobContext context, long sweepsPerVerification) {
-        this.sweepsPerVerification = sweepsPerVerification;
         this.context = context;
+        this.index = new MaintenanceIndex(context.files().getReplicaCount(), sweepsPerVerification);
+    }
+
+    /** Call this before the first sweep. */
+    Subscription watchJobs() {
+        return context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, path -> {
+            if (path.equals(JobIds.ROOT)) {
+                changesMissed.set(true);
+            } else if (JobIds.isValid(JobIds.getId(path))) {
+                changedIds.add(JobIds.getId(path));
+            }
+        });
     }
 
     void sweepJobs() {
@@ -38,60 +77,99 @@ final class JobSweeper {
         if (localIndex < 0) {
             return;
         }
-        if (!coordinators.equals(sweptCoordinators)) {
-            // The share has changed, and its former sweeper may have missed a worker's restart.
-            sweptCoordinators = coordinators;
-            sweptWorkers = Set.of();
-        }
-        Set<String> workers = context.runtime().getMembership().getWorkers().stream()
-                .map(JobContext::getOwnerName)
-                .collect(Collectors.toSet());
-        // A worker that has restarted since the last sweep may have lost its disk.
-        Set<String> unchangedIds = context.runtime().getMembership().getWorkers().stream()
-                .filter(worker -> sweptWorkers.contains(JobContext.getOwnerName(worker)))
-                .map(NodeInfo::id)
-                .collect(Collectors.toSet());
-        boolean complete = true;
-        sweepCount++;
-        for (String userPath : context.store().listPaths(JobIds.ROOT)) {
-            for (String minutePath : context.store().listPaths(userPath)) {
-                if (Math.floorMod(minutePath.hashCode(), coordinators.size()) == localIndex) {
-                    complete &= sweepDirectory(
-                            minutePath,
-                            Math.floorMod(minutePath.hashCode() / 8 + sweepCount, sweepsPerVerification) == 0
-                                    ? Set.of()
-                                    : unchangedIds);
+        index.beginSweep(context.runtime().getReleaseCatalog().getPlacementWorkers());
+        updateIndex(new Share(localIndex, coordinators.size()));
+        int failureCount = 0;
+        for (String id : index.selectJobs(context.clock()::hasPassed)) {
+            try {
+                context.store().findRecord(id).ifPresentOrElse(this::sweepJob, () -> index.removeJob(id));
+            } catch (SkyshardException e) {
+                if (e.getCode() == ErrorCode.CANCELLED
+                        || !context.runtime().getMembership().isConnected()) {
+                    throw e;
                 }
+                LOG.atLevel(++failureCount <= WARNINGS_PER_SWEEP ? Level.WARN : Level.DEBUG)
+                        .log("cannot maintain job {}: {}", id, e.getMessage());
             }
-        }
-        if (complete) {
-            sweptWorkers = workers;
-        } else {
-            sweptWorkers = workers.stream().filter(sweptWorkers::contains).collect(Collectors.toSet());
         }
     }
 
-    /** Returns false if a job could not be swept. */
-    private boolean sweepDirectory(String path, Set<String> trustedWorkerIds) {
+    /** If the metadata store fails, the next sweep continues the update. */
+    private void updateIndex(Share share) {
+        if (changesMissed.getAndSet(false) || !share.equals(listedShare)) {
+            listedShare = null;
+            index.removeJobs(id -> !share.containsJob(id));
+            unloadedDirectories.clear();
+            for (String userPath : context.store().listPaths(JobIds.ROOT)) {
+                context.store().listPaths(userPath).stream()
+                        .filter(share::containsDirectory)
+                        .forEach(unloadedDirectories::add);
+            }
+            listedShare = share;
+        }
+        for (String id : List.copyOf(changedIds)) {
+            // Removed first, so that a change during the read is seen by the next sweep.
+            changedIds.remove(id);
+            try {
+                if (share.containsJob(id) && !loadJob(id)) {
+                    var _ = listOrDeleteDirectory(JobIds.getDirectoryPath(id));
+                }
+            } catch (SkyshardException e) {
+                changedIds.add(id);
+                throw e;
+            }
+        }
+        for (int count = 0; count < LOADED_DIRECTORIES_PER_SWEEP && !unloadedDirectories.isEmpty(); count++) {
+            listOrDeleteDirectory(unloadedDirectories.element()).forEach(path -> loadJob(JobIds.getId(path)));
+            unloadedDirectories.remove();
+        }
+    }
+
+    /** Returns the paths of a directory's records, and deletes the directory if it has none. */
+    private List<String> listOrDeleteDirectory(String path) {
         List<String> recordPaths = context.store().listPaths(path);
         if (recordPaths.isEmpty()) {
             context.store().deletePath(path);
         }
-        boolean complete = true;
-        for (String recordPath : recordPaths) {
-            try {
-                context.store()
-                        .findRecord(JobIds.getId(recordPath))
-                        .ifPresent(record -> sweepJob(record, trustedWorkerIds));
-            } catch (SkyshardException e) {
-                LOG.warn("cannot maintain job {}: {}", JobIds.getId(recordPath), e.getMessage());
-                complete = false;
-            }
-        }
-        return complete;
+        return recordPaths;
     }
 
-    private void sweepJob(JobRecord record, Set<String> trustedWorkerIds) {
+    /** Returns false if the job has no readable record. */
+    private boolean loadJob(String id) {
+        JobRecord record = null;
+        try {
+            record = context.store().findRecord(id).orElse(null);
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.CORRUPT_DATA && e.getCode() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            LOG.warn("cannot maintain job {}: {}", id, e.getMessage());
+        }
+        if (record == null) {
+            index.removeJob(id);
+        } else {
+            indexJob(record);
+        }
+        return record != null;
+    }
+
+    private void indexJob(JobRecord record) {
+        if (record.getDeleted()) {
+            index.putJob(record.getId(), 0, List.of());
+        } else {
+            index.putJob(record.getId(), record.getDestructionTime(), listFilesOrUnknown(record));
+        }
+    }
+
+    private List<FileReferenceMessage> listFilesOrUnknown(JobRecord record) {
+        try {
+            return context.files().listFiles(record);
+        } catch (SkyshardException e) {
+            return UNKNOWN_FILES;
+        }
+    }
+
+    private void sweepJob(JobRecord record) {
         if (record.getDeleted()) {
             removeJob(record);
         } else if (context.clock().hasPassed(record.getDestructionTime())) {
@@ -103,22 +181,43 @@ final class JobSweeper {
             if (updated.getDeleted()) {
                 removeJob(updated);
             }
-        } else if (context.files().listFiles(record).stream()
-                .anyMatch(file -> !trustedWorkerIds.containsAll(file.getHolderIdsList())
-                        || file.getHolderIdsCount()
-                                < Math.min(context.files().getReplicaCount(), trustedWorkerIds.size()))) {
-            JobRecord repaired = context.files().repairFiles(record);
-            context.store().updateRecord(record.getId(), current -> {
-                if (!current.getDeleted()
-                        && current.getRequest().equals(record.getRequest())
-                        && current.getResult().equals(record.getResult())) {
-                    current.setRequest(repaired.getRequest());
-                    if (repaired.hasResult()) {
-                        current.setResult(repaired.getResult());
-                    }
-                }
-            });
+        } else {
+            repairJob(record);
         }
+    }
+
+    private void repairJob(JobRecord record) {
+        JobRecord repaired = context.files().repairFiles(record);
+        JobRecord updated = repaired.equals(record) ? record : commitRepair(record, repaired);
+        indexJob(updated);
+        if (hasSamePayloads(updated, repaired)) {
+            index.recordVerification(record.getId());
+        }
+    }
+
+    private JobRecord commitRepair(JobRecord record, JobRecord repaired) {
+        Set<String> formerHolderIds = listHolderIds(record);
+        formerHolderIds.addAll(record.getFormerHolderIdsList());
+        formerHolderIds.removeAll(listHolderIds(repaired));
+        return context.store().updateRecord(record.getId(), current -> {
+            if (!current.getDeleted() && hasSamePayloads(current.build(), record)) {
+                current.setRequest(repaired.getRequest()).clearFormerHolderIds().addAllFormerHolderIds(formerHolderIds);
+                if (repaired.hasResult()) {
+                    current.setResult(repaired.getResult());
+                }
+            }
+        });
+    }
+
+    private static boolean hasSamePayloads(JobRecord first, JobRecord second) {
+        return first.getRequest().equals(second.getRequest())
+                && first.getResult().equals(second.getResult());
+    }
+
+    private Set<String> listHolderIds(JobRecord record) {
+        return context.files().listFiles(record).stream()
+                .flatMap(file -> file.getHolderIdsList().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     void markDeleted(JobRecord.Builder record) {
@@ -131,6 +230,7 @@ final class JobSweeper {
     void removeJob(JobRecord tombstone) {
         String directory = JobFiles.getDirectory(tombstone.getId());
         Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
+        holderIds.addAll(tombstone.getFormerHolderIdsList());
         // Attempts that did not complete may have left files that the record does not name.
         boolean holdersKnown = tombstone.getStartTime() == 0
                 || tombstone.getPhase() == JobRecord.Phase.COMPLETED
@@ -138,7 +238,7 @@ final class JobSweeper {
                         && !tombstone.containsCounters("abandoned_tasks")
                         && !tombstone.containsCounters("revoked_chunks");
         try {
-            context.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
+            holderIds.addAll(listHolderIds(tombstone));
         } catch (SkyshardException e) {
             holdersKnown = false;
         }

@@ -46,7 +46,11 @@ record JobListFilter(List<String> phases, Instant after, int limit) {
 
     /** Returns the user's matching jobs, newest first. */
     List<JobStatus> listJobs(JobService jobService, String user) {
-        return jobService.listJobs(user, phases.isEmpty() ? limit : MAX_JOB_COUNT).stream()
+        List<JobStatus> jobs =
+                !phases.isEmpty() && Set.of("QUEUED", "EXECUTING").containsAll(phases)
+                        ? jobService.listActiveJobs(user)
+                        : jobService.listJobs(user, phases.isEmpty() ? limit : MAX_JOB_COUNT);
+        return jobs.stream()
                 .filter(job -> phases.isEmpty() || phases.contains(job.phase().name()))
                 .filter(job -> job.creationTime().isAfter(after))
                 .limit(limit)

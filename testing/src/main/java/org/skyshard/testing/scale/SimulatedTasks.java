@@ -27,6 +27,7 @@ import org.skyshard.exchange.protocol.ReadPartialRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.exchange.protocol.YieldRequest;
 
 /**
  * The task service of one simulated worker process. A lookup is answered at once. A scan advances at a fixed rate
@@ -85,6 +86,13 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         }
     }
 
+    synchronized void yieldChunks(YieldRequest request) {
+        RoaringBitmap candidates = UnitSets.decode(request.getChunks());
+        scans.stream()
+                .filter(scan -> !scan.call.isCancelled())
+                .forEach(scan -> scan.yieldChunks(candidates, request.getSuccessorId()));
+    }
+
     private Partial createPartial(TaskRequest request, SyntheticOutput output, int[] chunks, long inlineByteLimit) {
         ByteString frames = output.createFrames(chunks);
         Partial.Builder partial = Partial.newBuilder()
@@ -131,7 +139,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
 
     private final class ScanTask {
         final ServerCallStreamObserver<TaskEvent> call;
-        final int[] chunks;
+        int[] chunks;
         private final TaskRequest request;
         private final SyntheticOutput output;
         private final long startNanos = System.nanoTime();
@@ -148,11 +156,34 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             inlineByteLimit = request.getInlineByteLimit();
         }
 
+        private int countScannedChunks(long nanos) {
+            return (int) Math.min(chunks.length, (nanos - startNanos) * relativeSpeed / fleet.getNanosPerChunk());
+        }
+
+        /** Returns to the owner at most half of the chunks that the scan has not begun. */
+        void yieldChunks(RoaringBitmap candidates, String successorId) {
+            int begunCount = Math.min(chunks.length, countScannedChunks(System.nanoTime()) + 1);
+            RoaringBitmap yielded = RoaringBitmap.bitmapOf(Arrays.stream(chunks, begunCount, chunks.length)
+                    .filter(candidates::contains)
+                    .limit((chunks.length - begunCount) / 2)
+                    .toArray());
+            if (!yielded.isEmpty()) {
+                chunks = Arrays.stream(chunks)
+                        .filter(chunk -> !yielded.contains(chunk))
+                        .toArray();
+                sendEvent(
+                        "yields",
+                        TaskEvent.newBuilder()
+                                .setReturned(TaskEvent.ReturnedUnits.newBuilder()
+                                        .setUnits(UnitSets.encode(yielded))
+                                        .setSuccessorId(successorId)));
+            }
+        }
+
         /** Returns true if the task has ended. */
         boolean advanceScan() {
             long nanos = System.nanoTime();
-            int scannedCount =
-                    (int) Math.min(chunks.length, (nanos - startNanos) * relativeSpeed / fleet.getNanosPerChunk());
+            int scannedCount = countScannedChunks(nanos);
             boolean finished = scannedCount == chunks.length;
             if (finished
                     || (scannedCount > sealedCount

@@ -83,7 +83,8 @@ final class WorkerFleet implements AutoCloseable {
         long tickMillis = SimulatedTasks.TICK_INTERVAL.toMillis();
         long firstTickMillis = random.nextLong(tickMillis);
         SimulatedTasks tasks = new SimulatedTasks(this, node, random.nextDouble(0.95, 1.05));
-        List.of(tasks, files, new SimulatedIndex(), new SimulatedReplicas()).forEach(server::addService);
+        List.of(tasks, files, new SimulatedChunks(tasks), new SimulatedReplicas())
+                .forEach(server::addService);
         ZooKeeperStore metadata = new ZooKeeperStore(metadataAddresses, ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null);
         Concurrency.waitUntil(metadata::isConnected, Duration.ofMinutes(1));
         return new Worker(
@@ -140,8 +141,14 @@ final class WorkerFleet implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    /** Finds every key. Requests to yield chunks are acknowledged and have no effect. */
-    private final class SimulatedIndex extends ChunkServiceGrpc.ChunkServiceImplBase {
+    /** Its ID index contains every key. */
+    private final class SimulatedChunks extends ChunkServiceGrpc.ChunkServiceImplBase {
+        private final SimulatedTasks tasks;
+
+        SimulatedChunks(SimulatedTasks tasks) {
+            this.tasks = tasks;
+        }
+
         @Override
         public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
             ChunkRowsList.Builder rows = ChunkRowsList.newBuilder();
@@ -153,6 +160,7 @@ final class WorkerFleet implements AutoCloseable {
 
         @Override
         public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
+            tasks.yieldChunks(request);
             RpcErrors.sendResponse(observer, YieldResponse::getDefaultInstance);
         }
     }
