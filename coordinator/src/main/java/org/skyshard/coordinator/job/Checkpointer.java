@@ -2,6 +2,7 @@ package org.skyshard.coordinator.job;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
@@ -19,6 +20,8 @@ final class Checkpointer {
     private static final Duration MINIMUM_INTERVAL = Duration.ofSeconds(1);
     /** The interval grows with the execution's age, as the workers' sealing interval does. */
     private static final int AGE_PER_INTERVAL = 50;
+    /** Each checkpoint holds all partials, so the interval also grows with its size. */
+    private static final long BYTES_PER_SECOND = 256 << 10;
 
     private final JobFiles files;
     private final JobLease lease;
@@ -26,6 +29,7 @@ final class Checkpointer {
     private final long startNanos = System.nanoTime();
     private volatile boolean writing;
     private volatile long savedVersion;
+    private volatile long savedByteCount;
     private long savedNanos = startNanos;
     private long savedUnitCount = -1;
 
@@ -55,6 +59,7 @@ final class Checkpointer {
         savedUnitCount = savedUnitCount < 0 ? acceptedUnitCount : savedUnitCount;
         if (writing
                 || execution.getLedgerVersion() == savedVersion
+                || nanos - savedNanos < TimeUnit.SECONDS.toNanos(savedByteCount) / BYTES_PER_SECOND
                 || nanos - savedNanos < Math.max(MINIMUM_INTERVAL.toNanos(), (nanos - startNanos) / AGE_PER_INTERVAL)) {
             return;
         }
@@ -69,6 +74,7 @@ final class Checkpointer {
         writing = true;
         Thread.startVirtualThread(() -> {
             try {
+                savedByteCount = checkpoint.getSerializedSize();
                 writeCheckpoint(checkpoint, progressed);
                 savedVersion = version;
             } catch (SkyshardException e) {

@@ -58,19 +58,21 @@ final class ResultWriter {
     List<FileReferenceMessage> writeParts(List<Partial> partials) throws InterruptedException {
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
+            List<Partial> smallPartials = new ArrayList<>();
             for (Partial partial : partials) {
                 NodeInfo holder =
                         runtime.getMembership().findNode(partial.getHolderId()).orElse(null);
                 if (holder != null
                         && holder.role() == NodeRole.WORKER
                         && partial.getByteCount() >= MINIMUM_UNPACKED_BYTES) {
-                    submitPackedPart(threads);
+                    packPartials(threads, smallPartials);
+                    smallPartials.clear();
                     submitPart(threads, () -> replicatePartial(partial, holder));
                 } else {
-                    packPartial(threads, partial);
+                    smallPartials.add(partial);
                 }
             }
-            submitPackedPart(threads);
+            packPartials(threads, smallPartials);
             List<FileReferenceMessage> references = new ArrayList<>();
             for (Future<FileReference> part : parts) {
                 references.add(part.get().toMessage());
@@ -83,8 +85,9 @@ final class ResultWriter {
         }
     }
 
-    private void packPartial(ExecutorService threads, Partial partial) throws InterruptedException {
-        try (PartialReader reader = new PartialReader(fetcher, key.getId(), List.of(partial), 0)) {
+    /** One reader overlaps the transfers. */
+    private void packPartials(ExecutorService threads, List<Partial> partials) throws InterruptedException {
+        try (PartialReader reader = new PartialReader(fetcher, key.getId(), partials, 0)) {
             for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
                 packedFrames.writeBytes(FrameCodec.encodeFrame(batch));
                 if (packedFrames.size() >= PACKED_PART_BYTES) {
@@ -92,6 +95,7 @@ final class ResultWriter {
                 }
             }
         }
+        submitPackedPart(threads);
     }
 
     private void submitPackedPart(ExecutorService threads) throws InterruptedException {

@@ -126,16 +126,23 @@ public final class QueryExecution {
         if (event.getIdle() && stage.isChunkStage() && !query.interactive()) {
             dispatcher.requestYields(stage, task.getNodeId());
         }
-        if (event.getKindCase() != TaskEvent.KindCase.KIND_NOT_SET || event.getLast()) {
+        // An assignment visits all tasks and missing units, so a scan reassigns units only in advance().
+        if ((event.getKindCase() != TaskEvent.KindCase.KIND_NOT_SET || event.getLast())
+                && (query.interactive() || stage.isComplete())) {
             startTasks();
         }
     }
 
-    /** Handles the end of a task's connection before its last event. */
+    /**
+     * Handles the end of a task's connection before its last event. A scan's units are reassigned by the next
+     * {@link #advance}, once for all the tasks that ended meanwhile.
+     */
     public void handleDisconnect(Task task) {
         if (task.active) {
             abandonTask(task);
-            advance();
+            if (query.interactive()) {
+                advance();
+            }
         }
     }
 
