@@ -103,6 +103,7 @@ public final class TapServer implements AutoCloseable {
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
+        backend.getJobService().setOutcomeListener(context.recorder()::recordJobOutcome);
         Router router = new Router(
                 authenticator,
                 new RequestSettings(configuration.publicUrl(), uploadDirectory, maxUploadBytes),

@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
@@ -42,6 +44,9 @@ final class FakeJobService implements JobService {
     FakeJobService(QueryService queryService) {
         this.queryService = queryService;
     }
+
+    @Override
+    public void setOutcomeListener(Consumer<JobOutcome> listener) {}
 
     @Override
     public synchronized JobStatus createJob(

@@ -16,6 +16,15 @@ import picocli.CommandLine.Parameters;
 /** {@code skyshard job}. */
 @Command(name = "job", mixinStandardHelpOptions = true, description = "Manage your asynchronous queries.")
 public final class JobCommand {
+    static final class JobArgument {
+        @Parameters(paramLabel = "ID", description = "A job's ID, or its URL as TAP clients show it.")
+        private String idOrUrl = "";
+
+        String getJobId() {
+            return idOrUrl.replaceFirst("^https?://.*/async/([^/]+).*", "$1");
+        }
+    }
+
     @Command(name = "list", mixinStandardHelpOptions = true, description = "List your jobs, newest first.")
     void listJobs(
             @Mixin ConnectionOptions connection,
@@ -30,9 +39,9 @@ public final class JobCommand {
     }
 
     @Command(name = "status", mixinStandardHelpOptions = true, description = "Show a job's phase and progress.")
-    void printStatus(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+    void printStatus(@Mixin ConnectionOptions connection, @Mixin JobArgument argument) {
         try (TapClient client = connection.createClient()) {
-            JobSummary job = client.getJob(jobId);
+            JobSummary job = client.getJob(argument.getJobId());
             printField("id", job.id());
             printField("phase", JobWaiter.describeProgress(job));
             printField("created", job.creationTime());
@@ -44,30 +53,28 @@ public final class JobCommand {
     }
 
     @Command(name = "result", mixinStandardHelpOptions = true, description = "Wait for a job and write its result.")
-    void writeResult(
-            @Mixin ConnectionOptions connection,
-            @Mixin OutputOptions output,
-            @Parameters(paramLabel = "ID") String jobId) {
+    void writeResult(@Mixin ConnectionOptions connection, @Mixin OutputOptions output, @Mixin JobArgument argument) {
         String format = output.getResponseFormat();
         try (TapClient client = connection.createClient()) {
-            JobWaiter.waitForCompletion(client, jobId);
-            output.writeResult(client.openResult(jobId, format));
+            JobWaiter.waitForCompletion(client, argument.getJobId());
+            output.writeResult(client.openResult(argument.getJobId(), format));
         }
     }
 
     @Command(name = "cancel", mixinStandardHelpOptions = true, description = "Abort a job that has not finished.")
-    void cancelJob(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+    void cancelJob(@Mixin ConnectionOptions connection, @Mixin JobArgument argument) {
         try (TapClient client = connection.createClient()) {
-            client.abortJob(jobId);
-            System.out.println("job " + jobId + " is " + client.getJob(jobId).phase());
+            client.abortJob(argument.getJobId());
+            System.out.println("job " + argument.getJobId() + " is "
+                    + client.getJob(argument.getJobId()).phase());
         }
     }
 
     @Command(name = "delete", mixinStandardHelpOptions = true, description = "Delete a job and its result.")
-    void deleteJob(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String jobId) {
+    void deleteJob(@Mixin ConnectionOptions connection, @Mixin JobArgument argument) {
         try (TapClient client = connection.createClient()) {
-            client.deleteJob(jobId);
-            System.out.println("job " + jobId + " is deleted");
+            client.deleteJob(argument.getJobId());
+            System.out.println("job " + argument.getJobId() + " is deleted");
         }
     }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.skyshard.common.schema.AttachedTable;
 
 /**
@@ -49,4 +50,7 @@ public interface JobService {
     void deleteJob(String jobId);
 
     QueryResult openResult(String jobId);
+
+    /** Sets the listener, which must not block, for the jobs that this coordinator moves to a final phase. */
+    void setOutcomeListener(Consumer<JobOutcome> listener);
 }

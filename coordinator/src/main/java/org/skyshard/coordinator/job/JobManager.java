@@ -21,6 +21,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
@@ -346,6 +347,21 @@ public final class JobManager implements JobService, AutoCloseable {
                 result.getOverflow(),
                 () -> new ResultReader(files.getReplicatedFiles(), result.getPartsList()),
                 () -> {});
+    }
+
+    @Override
+    public void setOutcomeListener(Consumer<JobOutcome> listener) {
+        store.setEndListener(record -> listener.accept(new JobOutcome(
+                record.getId(),
+                record.getUser(),
+                record.getRelease(),
+                record.getRowCount(),
+                Duration.ofMillis(Math.max(0, record.getEndTime() - record.getCreationTime())),
+                switch (record.getPhase()) {
+                    case COMPLETED -> null;
+                    case ERROR -> Failures.toException(record.getError());
+                    default -> new SkyshardException(ErrorCode.CANCELLED, "the job was aborted");
+                })));
     }
 
     private JobRecord changeJob(String jobId, Consumer<JobRecord.Builder> change) {

@@ -28,10 +28,16 @@ final class JobStore {
 
     private final MetadataStore metadata;
     private final ReleaseCatalog releases;
+    private volatile Consumer<JobRecord> endListener = _ -> {};
 
     JobStore(MetadataStore metadata, ReleaseCatalog releases) {
         this.metadata = metadata;
         this.releases = releases;
+    }
+
+    /** Sets the listener for the updates that give a job its end time. */
+    void setEndListener(Consumer<JobRecord> listener) {
+        endListener = listener;
     }
 
     static boolean isActive(JobRecord record) {
@@ -95,6 +101,9 @@ final class JobStore {
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
                 metadata.commit(operations);
+                if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
+                    endListener.accept(updated);
+                }
                 return updated;
             } catch (UnknownCommitOutcomeException | CommitConflictException e) {
                 metadata.awaitWriteBarrier();

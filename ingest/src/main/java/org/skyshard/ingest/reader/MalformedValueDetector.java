@@ -14,7 +14,9 @@ final class MalformedValueDetector {
 
     private static final Pattern NUMERIC_DATE =
             Pattern.compile("\\d\\d?([/-])\\d\\d?\\1\\d{4}( .*)?|\\d\\d?/\\d\\d?/\\d\\d");
-    private static final Pattern ANNOTATED_NUMBER = Pattern.compile("\\([\\d.]+\\)|[\\d.]+[-:?*]|[<>~] ?-?[\\d.]+");
+    /** Text that is no evidence of a text column: a marked number, or the label of a row of totals. */
+    private static final Pattern ANNOTATED_NUMBER =
+            Pattern.compile("(?i)totals?|\\([\\d.]+\\)|[\\d.]+[-:?*]|[<>~] ?-?[\\d.]+");
     /** Designations such as 61A occur among integers, so a column of integers needs a larger majority. */
     private static final int INTEGERS_PER_TEXT_VALUE = 9;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +38,35 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTa
     @Override
     public final void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        RowCollector collector = new RowCollector(file, split, columns, consumer);
+        readRows(file, split, _ -> columns, consumer);
+    }
+
+    /** The header declares the types, so one pass suffices. */
+    @Override
+    public final List<ColumnSchema> readWholeFile(TableFile file, Consumer<Batch> consumer) throws IOException {
+        List<ColumnSchema> columns = new ArrayList<>();
+        readRows(
+                file,
+                FileSplit.createWholeFile(0),
+                fileColumns -> {
+                    TableFiles.checkColumns(file, fileColumns);
+                    columns.addAll(fileColumns);
+                    return fileColumns;
+                },
+                consumer);
+        TableFiles.checkColumns(file, columns);
+        return columns;
+    }
+
+    private void readRows(
+            TableFile file, FileSplit split, UnaryOperator<List<ColumnSchema>> selectColumns, Consumer<Batch> consumer)
+            throws IOException {
+        List<RowCollector> collectors = new ArrayList<>();
         visitRows(file, fileColumns -> {
+            List<ColumnSchema> columns = selectColumns.apply(fileColumns);
             int[] indexes = ColumnNames.findAll(file, ColumnNames.getNames(fileColumns), columns);
+            RowCollector collector = new RowCollector(file, split, columns, consumer);
+            collectors.add(collector);
             return row -> {
                 for (int column = 0; column < indexes.length; column++) {
                     collector.append(column, convertCell(row[indexes[column]]));
@@ -47,7 +74,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTa
                 collector.finishRow();
             };
         });
-        collector.flush();
+        collectors.forEach(RowCollector::flush);
     }
 
     /** Returns the row count. */

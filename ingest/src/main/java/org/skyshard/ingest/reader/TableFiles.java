@@ -42,16 +42,10 @@ public final class TableFiles {
      */
     public static Table readTable(Path path, String name, long maximumBytes) {
         TableFile file = new TableFile(path, name);
-        FileLayout layout = inspect(file);
-        if (!layout.typeErrors().isEmpty()) {
-            throw new SkyshardException(
-                    ErrorCode.INVALID_INPUT,
-                    layout.typeErrors().values().iterator().next() + ", or use ECSV, which declares types");
-        }
         List<Batch> batches = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
-        for (FileSplit split : layout.splits()) {
-            read(file, split, layout.columns(), batch -> {
+        try {
+            List<ColumnSchema> columns = detectFormat(file).readWholeFile(file, batch -> {
                 if (byteCount.addAndGet(Batches.getByteSize(batch)) > maximumBytes) {
                     throw new SkyshardException(
                             ErrorCode.LIMIT_EXCEEDED,
@@ -59,8 +53,10 @@ public final class TableFiles {
                 }
                 batches.add(batch);
             });
+            return new Table(columns, batches);
+        } catch (IOException | RuntimeException e) {
+            throw describeFailure(file, e);
         }
-        return new Table(layout.columns(), batches);
     }
 
     /** Finds the columns and splits. This reads only the footer of a Parquet file, and all of any other file. */
@@ -71,16 +67,20 @@ public final class TableFiles {
         } catch (IOException | RuntimeException e) {
             throw describeFailure(file, e);
         }
-        if (layout.columns().isEmpty()) {
+        checkColumns(file, layout.columns());
+        return layout;
+    }
+
+    static void checkColumns(TableFile file, List<ColumnSchema> columns) {
+        if (columns.isEmpty()) {
             throw file.createError("the table has no columns");
         }
         Set<String> names = new HashSet<>();
-        for (ColumnSchema column : layout.columns()) {
+        for (ColumnSchema column : columns) {
             if (!names.add(column.name())) {
                 throw file.createError("two columns are named " + column.name());
             }
         }
-        return layout;
     }
 
     /**

@@ -3,12 +3,26 @@ package org.skyshard.ingest.reader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 
 /** The reader of one file format. Stateless. */
 interface TableFormat {
     FileLayout inspect(TableFile file) throws IOException;
+
+    /** Reads a whole file with its own types, and returns its columns. */
+    default List<ColumnSchema> readWholeFile(TableFile file, Consumer<Batch> consumer) throws IOException {
+        FileLayout layout = TableFiles.inspect(file);
+        if (!layout.typeErrors().isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    layout.typeErrors().values().iterator().next() + ", or use ECSV, which declares types");
+        }
+        layout.splits().forEach(split -> TableFiles.read(file, split, layout.columns(), consumer));
+        return layout.columns();
+    }
 
     /** See {@link TableFiles#read}. */
     void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) throws IOException;

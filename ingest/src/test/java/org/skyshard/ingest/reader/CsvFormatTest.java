@@ -124,6 +124,7 @@ class CsvFormatTest {
                 "a,b~1,2.5~2,1.2.3~3,4 | t, row 2, column b: '1.2.3' is text, but 2 other values",
                 "a;b~1;2,5~2;#DIV/0!~3;4 | t, row 2, column b: '#DIV/0!' is text",
                 "a,b~1,(2.5)~2,(1.5)~3,4 | t, row 1, column b: '(2.5)' is text",
+                "a,b~1,2~2,3~Total,5 | t, row 3, column a: 'Total' is text",
                 "a~1~2~3~4~5~6~7~8~9~1O | t, row 10, column a: '1O' is text",
                 "a,b~1,2024-01-15~2,2024-02-30~3,2024-03-01 | t, row 2, column b: '2024-02-30' is text",
                 "a,b~1,03/02/2024 | t, row 1, column b: '03/02/2024' does not show the order of day and month",

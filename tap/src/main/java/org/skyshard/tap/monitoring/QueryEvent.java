@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.QueryResult;
 
 /** One line of the query log. The request's thread fills it in, and then hands it to the log. */
@@ -18,6 +19,7 @@ public final class QueryEvent {
         SYNC,
         JOB,
         JOB_UPDATE,
+        JOB_END,
         DOWNLOAD;
 
         String getLabel() {
@@ -44,6 +46,16 @@ public final class QueryEvent {
         this.kind = kind;
         this.user = user;
         this.clientAddress = clientAddress;
+    }
+
+    static QueryEvent createJobEnd(JobOutcome job) {
+        QueryEvent event = new QueryEvent(Kind.JOB_END, job.user(), "");
+        event.finishEvent(job.error());
+        event.durationNanos = job.duration().toNanos();
+        event.jobId = job.id();
+        event.release = job.release();
+        event.rowCount = job.rowCount();
+        return event;
     }
 
     public void setParameters(Map<String, String> parameters) {
@@ -91,7 +103,7 @@ public final class QueryEvent {
         json.writeStringField("time", startTime.toString());
         json.writeStringField("kind", kind.getLabel());
         json.writeStringField("user", user);
-        json.writeStringField("client", clientAddress);
+        writeOptionalField(json, "client", clientAddress);
         json.writeStringField("outcome", outcome);
         json.writeNumberField("duration_micros", durationNanos / 1000);
         json.writeNumberField("row_count", rowCount);

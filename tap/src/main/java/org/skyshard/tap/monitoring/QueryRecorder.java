@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.tap.http.HttpCall;
 
 /** Records requests in the metrics and the query log. Thread-safe. */
@@ -50,12 +51,20 @@ public final class QueryRecorder {
             throw failure;
         } finally {
             activeCount.decrement();
-            timers.computeIfAbsent(new TimerKey(event.getKind(), event.getOutcome()), this::createTimer)
-                    .record(event.getDurationNanos(), TimeUnit.NANOSECONDS);
-            sentBytes.increment((double) event.getByteCount());
-            if (!log.offerEvent(event)) {
-                droppedEvents.increment();
-            }
+            publishEvent(event);
+        }
+    }
+
+    public void recordJobOutcome(JobOutcome job) {
+        publishEvent(QueryEvent.createJobEnd(job));
+    }
+
+    private void publishEvent(QueryEvent event) {
+        timers.computeIfAbsent(new TimerKey(event.getKind(), event.getOutcome()), this::createTimer)
+                .record(event.getDurationNanos(), TimeUnit.NANOSECONDS);
+        sentBytes.increment((double) event.getByteCount());
+        if (!log.offerEvent(event)) {
+            droppedEvents.increment();
         }
     }
 
@@ -69,7 +78,8 @@ public final class QueryRecorder {
 
     private Timer createTimer(TimerKey key) {
         return Timer.builder("skyshard.tap.request")
-                .description("The time from a request's arrival to the last byte of its response")
+                .description(
+                        "The time from a request's arrival to the last byte of its response, or from a job's creation to its end")
                 .tags("kind", key.kind().getLabel(), "outcome", key.outcome())
                 .serviceLevelObjectives(LongStream.of(1, 5, 10, 25, 50, 100, 250, 500, 2_000, 10_000, 60_000, 600_000)
                         .mapToObj(Duration::ofMillis)

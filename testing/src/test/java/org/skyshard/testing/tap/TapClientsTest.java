@@ -127,11 +127,24 @@ class TapClientsTest {
         assertThat(file).content().contains("<VOTABLE", "dr1");
         assertThat(runCommand("job", "list", "--url", url).getSuccessfulOutput())
                 .containsPattern(jobId + " +COMPLETED");
-        assertThat(runCommand("job", "status", "--url", url, jobId).getSuccessfulOutput())
+        assertThat(runCommand("job", "status", "--url", url, url + "/tap/async/" + jobId)
+                        .getSuccessfulOutput())
                 .contains("dr1", COUNT_QUERY);
         ProcessCluster.CommandResult failure = runCommand("query", "--url", url, "SELECT absent FROM object");
         assertThat(failure.exitStatus()).isNotZero();
         assertThat(failure.errorOutput()).containsIgnoringCase("absent").hasLineCount(1);
+    }
+
+    @Test
+    void logsTheOutcomesOfJobs() throws Exception {
+        runCommand("query", "--url", url, "--async", "SELECT TOP 137 ra FROM object")
+                .getSuccessfulOutput();
+        runCommand("query", "--url", url, "--async", "SELECT unlogged FROM object");
+        Path log = directory.resolve("cluster/data/coordinator-0/http/queries.log");
+        await().untilAsserted(() -> assertThat(log)
+                .content()
+                .containsPattern("job_end.*\"OK\".*\"row_count\":137,.*dr1")
+                .containsPattern("job_end.*unknown column unlogged"));
     }
 
     @Test
