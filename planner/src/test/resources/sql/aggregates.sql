@@ -58,3 +58,8 @@ SELECT class, COUNT(*) FROM object GROUP BY class, class HAVING class IN (SELECT
 SELECT flags / 2, flags / 2 IN (SELECT source_id FROM external), SUM(COUNT(*)) OVER (ORDER BY flags / 2) FROM object GROUP BY flags / 2
 SELECT class, GROUPING(class), (SELECT COUNT(*) FROM object i WHERE i.class = o.class) FROM object o GROUP BY ROLLUP (class)
 SELECT MEDIAN(total), PERCENTILE_DISC(0.3) WITHIN GROUP (ORDER BY total) FROM (SELECT SUM(detection_id) AS total FROM detection GROUP BY object_id) s
+SELECT class, SUM(is_primary), COUNT(DISTINCT (tract, flags)), COUNT(DISTINCT (class, dec * 0)), QUANTILE_CONT(flux, 0.25) FROM object GROUP BY class
+=SELECT class, SUM(is_primary), COUNT(DISTINCT (tract, flags)), 1, QUANTILE_CONT(flux, 0.25) FROM object GROUP BY class
+-- The CAST fails only for groups that HAVING removes.
+SELECT scaled FROM (SELECT flags * 10000 AS scaled FROM object GROUP BY 1 HAVING MAX(flags) < 3) t WHERE CAST(scaled AS SMALLINT) > 5
+=SELECT DISTINCT flags * 10000 FROM object WHERE flags IN (1, 2)

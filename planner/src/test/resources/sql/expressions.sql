@@ -101,3 +101,12 @@ SELECT TOP 5 object_id FROM (SELECT object_id, flags FROM object ORDER BY flux D
 = SELECT object_id FROM object WHERE flags > 1 ORDER BY flux DESC, object_id LIMIT 5
 WITH s AS (SELECT object_id FROM object ORDER BY flux, object_id) SELECT * FROM s LIMIT 5 OFFSET 2
 = SELECT object_id FROM object ORDER BY flux, object_id LIMIT 5 OFFSET 2
+SELECT flags & 1 + 2, 1 + flags | 2 * 4, -flags * 2 & 7 - 1, class || flags * 2 + 1 || 'x', ABS(flags) + 1 & (3 + o.flags & 1 + 4) FROM object o
+SELECT COUNT(*) FILTER (WHERE flags > 1) + 1 & CASE WHEN TRUE THEN 3 ELSE 1 END + 4 masked FROM object
+SELECT ra::INTEGER, dec::REAL::DOUBLE PRECISION, (flags + 1)::VARCHAR(5), -o.ra::INT8 * 2, ABS(dec)::BIGINT bin, '7'::INT + 1, 1 + flags::BIGINT & 3 FROM object o
+SELECT CONCAT(class, '-', tract), LEFT(class, flags - 4), RIGHT(class, flags - 4), STRPOS(class, 'a'), IFNULL(flux, 0), ISINF(EXP(ra * 3)), ISFINITE(flux) FROM object
+SELECT ra - 1 AS offset FROM object WHERE offset > 5 ORDER BY offset, ra OFFSET 3
+=SELECT ra - 1 FROM object WHERE ra - 1 > 5 ORDER BY 1 OFFSET 3
+SELECT visit_id FROM visit ORDER BY visit_id DESC FETCH FIRST ROW ONLY
+SELECT v.band FROM visit v UNION SELECT d.band FROM detection d ORDER BY v.band
+WITH RECURSIVE t (n) AS (SELECT 1), u AS (SELECT n + 1 FROM t) SELECT * FROM u

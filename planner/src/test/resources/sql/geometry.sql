@@ -64,3 +64,26 @@ SELECT o.object_id, d.detection_id FROM object o JOIN detection d ON DISTANCE(o.
 SELECT COUNT(*) FROM object a JOIN detection d USING (object_id) JOIN external e ON DISTANCE(a.ra, a.dec, e.ra, e.dec) < 0.1 WHERE DISTANCE(d.ra, d.dec, 45, 0) < 0.04
 SELECT a.object_id, b.object_id FROM object a JOIN object b ON CONTAINS(POINT(b.ra, b.dec), BOX(a.ra, a.dec, 0.06, 0.02)) = 1 WHERE DISTANCE(a.ra, a.dec, 45, 0) < 1
 = SELECT a.object_id, b.object_id FROM object a JOIN object b ON ABS(a.ra - b.ra) < 0.03 AND ABS(a.dec - b.dec) < 0.01 WHERE DISTANCE(a.ra, a.dec, 45, 0) < 1
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) / SQRT(a.radius * a.radius + b.radius * b.radius) < 0.5
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) / a.flux < 0.0001
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON (DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.01 OR (DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.04 AND a.flags = 1))
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) = 0
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON ROUND(DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600, -1) <= 50
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON FLOOR(DISTANCE(a.ra, a.dec, b.ra, b.dec) * 100) = 2
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON a.radius + DISTANCE(a.ra, a.dec, b.ra, b.dec) <= 0.04
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) + a.flux < 0.04
+SELECT COUNT(*), SUM(a.flags) FROM object a JOIN object b ON POWER(DISTANCE(a.ra, a.dec, b.ra, b.dec), 2) < 0.001
+SELECT COUNT(*) FROM object WHERE CONTAINS(POINT(ra, dec), REGION('Circle ICRS GEOCENTER 0 -1e-1 5')) = 1
+=SELECT COUNT(*) FROM object WHERE distance(ra, dec, 0, -0.1) <= 5
+SELECT COORD1(CENTROID(POLYGON(0, 0, 90, 0, 0, 90))), COORD2(CENTROID(POLYGON(0, 90, 90, 0, 45, 0, 0, 0))), COORD1(CENTROID(BOX(350, 20, 0.001, 0.002))), COORD2(CENTROID(BOX(350, -20, 30, 40)))
+=SELECT 45, degrees(asin(1 / sqrt(3))), 350, -20
+SELECT COORD2(CENTROID(BOX(ra, dec, 1, 2))) FROM visit WHERE ABS(dec) < 80
+=SELECT dec FROM visit WHERE ABS(dec) < 80
+SELECT COUNT(*) FROM (SELECT POINT(ra, dec) AS p FROM object WHERE DISTANCE(p, (SELECT POINT(ra, dec) FROM visit WHERE visit_id = 5)) < 3) t
+=SELECT COUNT(*) FROM object o, visit v WHERE visit_id = 5 AND distance(o.ra, o.dec, v.ra, v.dec) < 3
+SELECT SUM(CONTAINS(POINT(ra, dec), CASE WHEN flags = 1 THEN CIRCLE(0, 0, 5) WHEN flags > 3 THEN CIRCLE(45, 0, 1) END)) FROM object
+=SELECT COUNT(*) FROM object WHERE flags = 1 AND distance(ra, dec, 0, 0) <= 5 OR flags > 3 AND distance(ra, dec, 45, 0) <= 1
+SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON CONTAINS(POINT(o.ra, o.dec), POLYGON(v.ra, 0, v.ra + 20, 0, 0, 90)) = 1
+=SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON o.dec >= 0 AND (o.ra - v.ra + 360) % 360 <= 20
+SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON CONTAINS(POINT(o.ra, o.dec), POLYGON(v.ra, 0, v.ra + 1, 0, v.ra + 1, 5, v.ra, 5)) = 1 WHERE o.dec < 4
+=SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON o.dec BETWEEN 0 AND 4 AND (o.ra - v.ra + 360) % 360 <= 1

@@ -44,3 +44,20 @@ SELECT COUNT(*), COUNT(v.band) FROM object o LEFT JOIN (detection d JOIN visit v
 WITH s AS (SELECT tract, AVG(flux) AS mean FROM object GROUP BY tract), t (k, m) AS (SELECT * FROM s WHERE mean > 90) SELECT s.tract, t.m, u.mean FROM s JOIN t ON s.tract = t.k + 1 JOIN s u ON u.tract = t.k
 WITH s AS (SELECT object_id FROM object LIMIT 40) SELECT COUNT(*) FROM s a JOIN s b USING (object_id)
 SELECT COUNT(*), COUNT(v.band) FROM object o LEFT JOIN detection d JOIN visit v ON v.visit_id = d.visit_id AND v.band = 'g' CROSS JOIN (VALUES (1), (2)) t ON o.object_id = d.object_id JOIN visit w ON w.visit_id = o.tract
+-- Interval conditions.
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON b.flux BETWEEN a.flux - 1 AND a.flux + 1
+SELECT a.object_id, b.object_id FROM object a LEFT JOIN object b ON a.flux BETWEEN b.flux - b.radius * 50 AND b.flux + b.tract AND a.class = b.class
+SELECT a.object_id, b.object_id FROM object a FULL JOIN object b ON ABS(a.flux - b.flux) <= 0.5 AND a.object_id < b.object_id
+SELECT COUNT(*), SUM(a.tract) FROM object a JOIN object b ON a.tract - b.flags BETWEEN 2 AND 3
+SELECT COUNT(*), SUM(a.tract) FROM object a JOIN object b ON ABS(a.object_id - b.object_id) <= 2
+SELECT COUNT(*), SUM(a.tract) FROM object a JOIN object b ON a.object_id > b.object_id
+SELECT COUNT(*) FROM object a JOIN object b ON -EXP(a.ra * 3) >= -EXP(b.ra * 3) AND a.dec * 0 <= b.dec * 0
+SELECT object_id FROM object a WHERE NOT EXISTS (SELECT 1 FROM object b WHERE b.class = a.class AND b.flux > a.flux AND b.flags = 7 - a.flags % 2)
+SELECT object_id FROM object a WHERE EXISTS (SELECT 1 FROM object b WHERE b.flux < a.flux AND b.ra + a.ra > 600)
+-- The CAST fails only for rows that the join drops.
+SELECT COUNT(*) FROM detection d JOIN visit v ON v.visit_id = d.visit_id JOIN object o USING (object_id) WHERE v.visit_id < 3 AND CAST(d.visit_id * 10000 AS SMALLINT) > 5
+=SELECT COUNT(*) FROM detection JOIN object USING (object_id) WHERE visit_id IN (1, 2)
+SELECT v.visit_id, COUNT(d.ra) FROM visit v LEFT JOIN detection d ON v.visit_id = d.visit_id AND CAST(d.visit_id * 10000 AS SMALLINT) > 5 WHERE v.visit_id < 3 GROUP BY 1
+=SELECT visit_id, COUNT(*) FILTER (WHERE visit_id > 0) FROM detection WHERE visit_id < 3 GROUP BY 1
+SELECT (SELECT MAX(CAST(d.visit_id * 10000 AS SMALLINT)) FROM detection d WHERE d.visit_id = v.visit_id) FROM visit v WHERE v.visit_id < 3
+=VALUES (0), (10000), (20000)

@@ -70,3 +70,5 @@ SELECT visit_id, (SELECT source_id FROM external e ORDER BY DISTANCE(e.ra, e.dec
 SELECT name, (SELECT COUNT(*) FROM detection d WHERE DISTANCE(d.ra, d.dec, t.ra, t.dec) < t.radius) FROM TAP_UPLOAD.targets t
 SELECT COUNT(*) FROM object WHERE (SELECT MAX(flags) FROM object) IN (SELECT tract FROM object) AND flux > (SELECT flux FROM object WHERE object_id = 1152921504606846980)
 SELECT d.detection_id, (SELECT COUNT(*) FROM detection e WHERE e.object_id = d.object_id AND e.mjd < d.mjd) FROM detection d
+SELECT object_id, (flags, tract) NOT IN (SELECT flags, tract FROM object WHERE ra < 40 AND flux > 150) FROM object
+=SELECT object_id, (SELECT CASE WHEN BOOL_OR(b.tract = a.tract) THEN FALSE WHEN COUNT(*) = COUNT(b.tract + a.tract) THEN TRUE END FROM object b WHERE b.ra < 40 AND b.flux > 150 AND b.flags = a.flags) FROM object a

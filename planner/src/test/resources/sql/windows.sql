@@ -13,3 +13,13 @@ SELECT class, tract, SUM(COUNT(*)) OVER (PARTITION BY class ORDER BY tract), RAN
 SELECT object_id FROM object QUALIFY ROW_NUMBER() OVER (PARTITION BY tract ORDER BY flux, object_id) <= 2 ORDER BY RANK() OVER (ORDER BY object_id DESC) LIMIT 5
 SELECT d.detection_id, d.flux - AVG(d.flux) OVER (PARTITION BY o.object_id), v.band FROM object o JOIN detection d USING (object_id) JOIN visit v USING (visit_id)
 SELECT DISTINCT band, MAX(airmass) OVER (PARTITION BY band) - (SELECT MIN(airmass) FROM visit) FROM visit
+SELECT object_id, LAST_VALUE(flux IGNORE NULLS) OVER (ORDER BY object_id), SUM(flags) OVER (ORDER BY object_id ROWS (1 + 1) PRECEDING) FROM object
+-- Frames wide enough for the sliding algorithm.
+SELECT object_id, MEDIAN(flux) OVER w, COUNT(DISTINCT tract) FILTER (WHERE flags = 1) OVER w, QUANTILE_DISC(class, 0.4) OVER w, MEDIAN(DISTINCT tract) OVER w FROM object WINDOW w AS (ORDER BY object_id ROWS BETWEEN 60 PRECEDING AND 20 FOLLOWING)
+SELECT object_id, MEDIAN(flags) OVER w, COUNT(DISTINCT FLOOR(flux)) OVER w FROM object WINDOW w AS (PARTITION BY is_primary ORDER BY tract RANGE BETWEEN 3 PRECEDING AND 1 FOLLOWING EXCLUDE TIES)
+SELECT object_id, MEDIAN(flux) OVER (ORDER BY object_id ROWS BETWEEN 5 FOLLOWING AND UNBOUNDED FOLLOWING), COUNT(DISTINCT dec * 0) OVER (ORDER BY tract) FROM object
+-- Rank limits, which units apply before the exchange.
+SELECT * FROM (SELECT object_id, RANK() OVER w AS r, DENSE_RANK() OVER w FROM object WINDOW w AS (PARTITION BY class ORDER BY tract DESC)) t WHERE r < 20
+SELECT * FROM (SELECT detection_id, ROW_NUMBER() OVER (ORDER BY flux, detection_id) AS r FROM detection) t WHERE r = 4
+SELECT * FROM (SELECT object_id, RANK() OVER w AS r, CUME_DIST() OVER w FROM object WINDOW w AS (ORDER BY flux)) t WHERE r <= 3
+WITH t AS (SELECT object_id, DENSE_RANK() OVER (ORDER BY tract) AS r FROM object) SELECT * FROM t WHERE r <= 2 UNION ALL SELECT * FROM t

@@ -168,6 +168,7 @@ public final class PlanFormatter {
                 String keys = " (" + joinNames(join.getLeftKeysList(), input) + ") = ("
                         + joinNames(join.getRightKeysList(), right) + ")";
                 yield method + "Join " + join.getType() + (join.getLeftKeysCount() == 0 ? "" : keys)
+                        + (join.hasOverlap() ? " with interval index" : "")
                         + (join.hasCondition()
                                 ? " where " + ExpressionFormatter.format(join.getCondition(), input)
                                 : "");

@@ -82,6 +82,9 @@ class PlanShapeTest implements PlanningContext {
             C | with overlap | SELECT a.ra, b.ra FROM object a, object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < a.radius / 10 QUALIFY ROW_NUMBER() OVER (PARTITION BY a.object_id ORDER BY b.flux) = 1
             C | with overlap | SELECT a.ra FROM object a JOIN object b ON CONTAINS(POINT(b.ra, b.dec), BOX(a.ra, a.dec, 0.01, 0.01)) = 1
             C C | Prune detection by cone(1.0, 2.0, 0.75 | SELECT d.mjd FROM object o JOIN detection d ON DISTANCE(o.ra, o.dec, d.ra, d.dec) < 0.5 WHERE DISTANCE(o.ra, o.dec, 1, 2) < 0.25
+            C | with overlap | SELECT a.ra FROM object a, object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) / (a.radius + b.radius) < 0.1
+            C | with overlap | SELECT a.ra FROM object a, object b WHERE ROUND(DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600) < 5 OR (a.flags = 1 AND DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.01)
+            C | interval index | SELECT a.mjd FROM detection a JOIN detection b USING (object_id) WHERE ABS(a.mjd - b.mjd) < 1
             Ch Ch P | CellExpand | SELECT a.ra FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1
             Ch P | Aggregate FINAL | SELECT detection_id, COUNT(*) FROM detection GROUP BY 1
             C S Cr P | sampled by stage 1 | SELECT ra FROM object ORDER BY flux

@@ -50,7 +50,7 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE ra = 'north' | 'north' is not a valid DOUBLE
             SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
             SELECT 1e999 | outside the range of DOUBLE
-            SELECT CAST(1 AS STRING) | unknown type STRING
+            SELECT CAST(1 AS MONEY) | unknown type MONEY
             SELECT 1_000 | line 1, column 9: syntax error: unexpected "_000"
             SELECT 2 ^ 3 | use POWER or BIT_XOR
             SELECT 1 FROM object LIMIT 1.5 | a row count must be a non-negative integer
@@ -70,7 +70,7 @@ class QueryErrorsTest {
             SELECT ra FROM object UNION SELECT ra, dec FROM visit | have 1 and 2 columns
             SELECT ra FROM object UNION SELECT band FROM visit | cannot combine DOUBLE and VARCHAR in column 1
             SELECT (SELECT ra, dec FROM visit) | the subquery has 2 column(s), expected 1
-            WITH RECURSIVE t AS (SELECT 1) SELECT * FROM t | WITH RECURSIVE is not supported
+            WITH RECURSIVE t AS (SELECT 1 UNION SELECT * FROM t) SELECT * FROM t | refers to itself is not supported
             SELECT CONTAINS(ra, CIRCLE(1, 2, 3)) FROM object | line 1, column 17: CONTAINS needs a POINT, CIRCLE, BOX or POLYGON
             SELECT CONTAINS(POINT(ra, dec), CIRCLE(20, 120, 3)) FROM object | line 1, column 33: CIRCLE has declination 120.0
             SELECT POLYGON(1, 2, 3, 4) | POLYGON takes three or more vertices

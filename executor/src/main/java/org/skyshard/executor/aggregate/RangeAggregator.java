@@ -20,6 +20,7 @@ public final class RangeAggregator {
     private static final int MAXIMUM_ADDITIVE_WIDTH = 256;
 
     private static final int MAXIMUM_SCANNED_WIDTH = 96;
+    private static final int MAXIMUM_COPIED_WIDTH = 32;
 
     private final AggregateCall call;
     private final StateDefinition definition;
@@ -48,7 +49,14 @@ public final class RangeAggregator {
             RowBatch batch, int[] rows, List<Ranges> frames, @Nullable Batch commonStates, ExecutionContext context) {
         int count = frames.getFirst().starts().length;
         if (!definition.isCombinable()) {
-            return aggregateEachFrame(batch, rows, frames, context);
+            boolean slides = SlidingValues.supportsCall(call)
+                    && frames.stream()
+                                    .mapToLong(RangeAggregator::computeMeanWidth)
+                                    .sum()
+                            > MAXIMUM_COPIED_WIDTH;
+            return slides
+                    ? new SlidingValues(call, batch, rows, count).aggregateFrames(frames)
+                    : aggregateEachFrame(batch, rows, frames, context);
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
         Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit

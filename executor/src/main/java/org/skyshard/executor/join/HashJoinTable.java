@@ -6,10 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.IntervalOverlap;
+import org.skyshard.plan.Join;
 
 /** Right rows grouped by key. Without keys there is one group, which makes a nested loop join. */
 final class HashJoinTable implements JoinTable {
@@ -23,6 +26,8 @@ final class HashJoinTable implements JoinTable {
 
     /** The row at each position; null if each group's rows are adjacent, so that positions are rows. */
     private final int @Nullable [] groupedRows;
+    /** Present if the join has an interval condition and some group has several rows. */
+    private final @Nullable IntervalIndex intervals;
 
     HashJoinTable(JoinDefinition definition, Batch rows) {
         this.definition = definition;
@@ -47,12 +52,17 @@ final class HashJoinTable implements JoinTable {
                 nullRejectingColumns.add(definition.getLeftKeys().get(key));
             }
         }
-        if (groups.getGroupCount() == groupIds.length) {
+        Join join = definition.node().getJoin();
+        if (groups.getGroupCount() == (join.hasOverlap() ? rows.rowCount() : groupIds.length)) {
             offsets = groupIds.length == rows.rowCount() ? new int[0] : runs.offsets;
             groupedRows = null;
+            intervals = null;
         } else {
             offsets = new int[groups.getGroupCount() + 2];
-            groupedRows = groupRows(runs.count == 0 ? groupIds : expandRuns(runs, groupIds));
+            groupedRows = groupRows(
+                    runs.count == 0 ? groupIds : expandRuns(runs, groupIds),
+                    join.hasOverlap() ? IntervalIndex.sortRows(join.getOverlap(), rows) : null);
+            intervals = join.hasOverlap() ? new IntervalIndex(join.getOverlap(), rows, groupedRows, offsets) : null;
         }
     }
 
@@ -78,8 +88,8 @@ final class HashJoinTable implements JoinTable {
         return groupIds;
     }
 
-    /** Fills {@link #offsets}, and returns the rows ordered by group. */
-    private int[] groupRows(int[] groupIds) {
+    /** Fills {@link #offsets}, and returns the rows ordered by group, and then as in {@code sortedRows}. */
+    private int[] groupRows(int[] groupIds, int @Nullable [] sortedRows) {
         for (int group : groupIds) {
             offsets[group + 2]++;
         }
@@ -87,7 +97,8 @@ final class HashJoinTable implements JoinTable {
             offsets[index] += offsets[index - 1];
         }
         int[] ordered = new int[groupIds.length];
-        for (int row = 0; row < groupIds.length; row++) {
+        for (int index = 0; index < groupIds.length; index++) {
+            int row = sortedRows == null ? index : sortedRows[index];
             ordered[offsets[groupIds[row] + 1]++] = row;
         }
         return ordered;
@@ -125,6 +136,8 @@ final class HashJoinTable implements JoinTable {
         private final KeyRuns runs = new KeyRuns();
         private int[] groupIds = {};
         private int[] foundRows = {};
+        private int[] starts = {};
+        private int[] ends = {};
 
         @Override
         public void findPairs(RowBatch left, PairEmitter emitter) {
@@ -136,9 +149,32 @@ final class HashJoinTable implements JoinTable {
                 emitter.addPairs(foundRows, groupIds, foundCount);
                 return;
             }
+            if (starts.length < foundCount) {
+                starts = new int[foundRows.length];
+                ends = new int[foundRows.length];
+            }
             for (int index = 0; index < foundCount; index++) {
-                emitter.addMatches(
-                        foundRows[index], groupedRows, offsets[groupIds[index]], offsets[groupIds[index] + 1]);
+                starts[index] = offsets[groupIds[index]];
+                ends[index] = offsets[groupIds[index] + 1];
+            }
+            if (intervals != null) {
+                narrowRanges(intervals, left, foundCount);
+            }
+            emitter.addRanges(foundRows, groupedRows, starts, ends, foundCount);
+        }
+
+        private void narrowRanges(IntervalIndex index, RowBatch left, int foundCount) {
+            IntervalOverlap overlap = definition.node().getJoin().getOverlap();
+            DoubleColumn minimum = (DoubleColumn) left.getColumn(overlap.getLeftMinimum());
+            DoubleColumn maximum = (DoubleColumn) left.getColumn(overlap.getLeftMaximum());
+            for (int found = 0; found < foundCount; found++) {
+                int row = foundRows[found];
+                if (minimum.isNull(row) || maximum.isNull(row)) {
+                    ends[found] = starts[found];
+                } else {
+                    starts[found] = index.findStart(starts[found], ends[found], minimum.values()[row]);
+                    ends[found] = index.findEnd(starts[found], ends[found], maximum.values()[row]);
+                }
             }
         }
 

@@ -61,7 +61,9 @@ public record JoinDefinition(
         long indexBytes = INDEX_BYTES_PER_ROW + 16L * getRightKeys().size();
         // Children are indexed by run, and a slice has few parents beside them.
         boolean indexesRuns = node.getJoin().getParentKey() && getRightKeys().size() == 1;
-        return rows.getRetainedBytes() + (indexesRuns ? indexBytes / 4 : indexBytes) * rows.getRowCount();
+        long intervalBytes = node.getJoin().hasOverlap() ? IntervalIndex.BYTES_PER_ROW : 0;
+        return rows.getRetainedBytes()
+                + ((indexesRuns ? indexBytes / 4 : indexBytes) + intervalBytes) * rows.getRowCount();
     }
 
     JoinTable createTable(Batch rows) {

@@ -89,6 +89,24 @@ public final class PairEmitter {
         }
     }
 
+    /** Calls {@link #addMatches} for each of {@code count} left rows; overwrites {@code starts}. */
+    void addRanges(int[] leftRows, int @Nullable [] rightRows, int[] starts, int[] ends, int count) {
+        // One match decides a row of a semi or anti join, so short prefixes of all ranges are tested first.
+        for (int length = 2;
+                definition.isExistenceJoin() && condition != null && length < PairBuffer.MAXIMUM_COUNT;
+                length *= 16) {
+            for (int index = 0; index < count; index++) {
+                int end = Math.min(ends[index], starts[index] + length);
+                addMatches(leftRows[index], rightRows, starts[index], end);
+                starts[index] = end;
+            }
+            processCandidates();
+        }
+        for (int index = 0; index < count; index++) {
+            addMatches(leftRows[index], rightRows, starts[index], ends[index]);
+        }
+    }
+
     /**
      * Joins a left batch with one block of the right rows.
      *

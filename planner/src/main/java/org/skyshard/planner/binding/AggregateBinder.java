@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -16,8 +17,10 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelectKeyword;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -99,6 +102,13 @@ final class AggregateBinder {
         if (kind == AggregateFunction.COUNT && operands.size() == 1 && isBareStar(operands.getFirst())) {
             return Aggregation.COUNT_ROWS.withFilter(filter);
         }
+        if (kind == AggregateFunction.COUNT
+                && distinct
+                && operands.size() == 1
+                && operands.getFirst().getKind() == SqlKind.ROW) {
+            Scalar key = encodeRow(expressions.bindAll(((SqlCall) operands.getFirst()).getOperandList()));
+            return new Aggregation(kind, ValueType.BIGINT, List.of(key), true, filter, 0, false);
+        }
         int argumentCount = name.startsWith("REGR_") || name.startsWith("COVAR_") || name.equals("CORR") ? 2 : 1;
         Coercions.checkArgumentCount(name, operands.size(), argumentCount, argumentCount);
         List<Scalar> arguments = expressions.bindAll(operands);
@@ -143,6 +153,21 @@ final class AggregateBinder {
                 item.descending());
     }
 
+    /** Returns text that is equal exactly for rows that are not distinct: each value follows its length. */
+    private static Scalar encodeRow(List<Scalar> values) {
+        List<Scalar> parts = new ArrayList<>();
+        for (Scalar value : values) {
+            // Adding zero turns -0.0 into 0.0.
+            Scalar text = Scalars.cast(
+                    Types.isFloatingPoint(value.type())
+                            ? Scalars.apply(Function.ADD, Scalars.cast(value, ValueType.DOUBLE), Constant.of(0.0))
+                            : value,
+                    ValueType.VARCHAR);
+            parts.addAll(List.of(Call.of(Function.CHAR_LENGTH, ValueType.BIGINT, text), Constant.of(":"), text));
+        }
+        return ScalarFunctions.bindCall("CONCAT", parts);
+    }
+
     private static boolean isBareStar(SqlNode node) {
         return node instanceof SqlIdentifier identifier && identifier.isStar() && identifier.names.size() == 1;
     }
@@ -151,7 +176,10 @@ final class AggregateBinder {
         return switch (kind) {
             case COUNT, MIN, MAX, PERCENTILE_DISC -> Scalars.cast(argument, Types.toPlanType(argument.type()));
             case BOOL_AND, BOOL_OR -> Coercions.toCondition(name, argument);
-            default -> Coercions.requireNumber(name, argument);
+            default ->
+                argument.type() == ValueType.BOOLEAN
+                        ? Scalars.cast(argument, ValueType.INTEGER)
+                        : Coercions.requireNumber(name, argument);
         };
     }
 
@@ -170,6 +198,8 @@ final class AggregateBinder {
             functions.put(function.name(), function);
         }
         functions.put("MEDIAN", AggregateFunction.PERCENTILE_CONT);
+        functions.put("QUANTILE_CONT", AggregateFunction.PERCENTILE_CONT);
+        functions.put("QUANTILE_DISC", AggregateFunction.PERCENTILE_DISC);
         functions.put("STDDEV", AggregateFunction.STDDEV_SAMP);
         functions.put("VARIANCE", AggregateFunction.VAR_SAMP);
         functions.put("EVERY", AggregateFunction.BOOL_AND);

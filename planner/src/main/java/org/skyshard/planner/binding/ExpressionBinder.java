@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -95,6 +96,18 @@ final class ExpressionBinder {
         return geometries.findGeometry(node);
     }
 
+    /** Returns the geometry of the select list item that the identifier names, or null. */
+    @Nullable
+    Geometry findAliasedGeometry(SqlIdentifier identifier) {
+        SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
+        if (aliased == null || !activeAliases.add(aliased)) {
+            return null;
+        }
+        Geometry geometry = findGeometry(aliased);
+        activeAliases.remove(aliased);
+        return geometry;
+    }
+
     /** Returns the field of the innermost scope that has one for the identifier. */
     @Nullable
     Field findField(SqlIdentifier identifier) {
@@ -162,6 +175,12 @@ final class ExpressionBinder {
         }
         if (call.getFunctionQuantifier() != null) {
             throw new InvalidCallException(name + " is not an aggregate function and does not take DISTINCT or ALL");
+        }
+        Geometry point =
+                name.equals("IVO_HEALPIX_INDEX") && call.operandCount() == 2 ? findGeometry(call.operand(1)) : null;
+        if (point != null) {
+            return ScalarFunctions.bindCall(
+                    name, Relations.concatenate(List.of(bind(call.operand(0))), point.components()));
         }
         if (ScalarFunctions.isDefined(name)) {
             return ScalarFunctions.bindCall(name, bindAll(call.getOperandList()));

@@ -20,13 +20,14 @@ import org.skyshard.planner.scalar.Scalars;
  *
  * @param frame the upper-case name of the coordinate system; empty if none was given
  * @param components ra and dec; for a circle, then the radius; for a polygon, repeated for each vertex
- * @param enclosingCircle a circle around a box whose center varies, which lets a join on the box use a neighbor search
+ * @param enclosingCircle a circle around a polygon that varies by row, which lets a join on it use a neighbor search
  */
 public record Geometry(
         Shape shape,
         String frame,
         List<Scalar> components,
         @Nullable Geometry enclosingCircle) {
+    private static final int MAXIMUM_ENCLOSED_VERTICES = 16;
     private static final Constant ZERO = Constant.of(0.0);
     private static final Constant HALF_TURN = Constant.of(180.0);
     private static final Constant FULL_TURN = Constant.of(360.0);
@@ -69,6 +70,45 @@ public record Geometry(
         Scalar radius = apply(Function.MULTIPLY, sides, Constant.of(0.501));
         return new Geometry(
                 Shape.POLYGON, frame, vertices, new Geometry(Shape.CIRCLE, frame, List.of(ra, dec, radius)));
+    }
+
+    static Geometry createPolygon(String frame, List<Scalar> vertices) {
+        if (vertices.size() > 2 * MAXIMUM_ENCLOSED_VERTICES
+                || vertices.stream().allMatch(value -> Scalars.getColumns(value).isEmpty())) {
+            return new Geometry(Shape.POLYGON, frame, vertices);
+        }
+        // Every vertex is within half of the perimeter of the first. A circle smaller than a hemisphere is convex, so
+        // it also holds the interior.
+        Scalar perimeter = Constant.of(1e-9);
+        for (int index = 0; index < vertices.size(); index += 2) {
+            int next = (index + 2) % vertices.size();
+            perimeter = apply(
+                    Function.ADD,
+                    perimeter,
+                    new Call(
+                            Function.DISTANCE,
+                            ValueType.DOUBLE,
+                            Relations.concatenate(
+                                    vertices.subList(index, index + 2), vertices.subList(next, next + 2))));
+        }
+        Scalar radius = Scalars.createCase(
+                isAtMost(Constant.of(170.0), perimeter),
+                HALF_TURN,
+                apply(Function.MULTIPLY, perimeter, Constant.of(0.501)));
+        return new Geometry(
+                Shape.POLYGON,
+                frame,
+                vertices,
+                new Geometry(Shape.CIRCLE, frame, List.of(vertices.get(0), vertices.get(1), radius)));
+    }
+
+    boolean hasLayoutOf(Geometry other) {
+        return shape == other.shape && frame.equals(other.frame) && components.size() == other.components.size();
+    }
+
+    Geometry computeCentroid() {
+        return new Geometry(
+                Shape.POINT, frame, shape == Shape.POLYGON ? PolygonCentroid.computePosition(components) : getCenter());
     }
 
     Geometry mapComponents(UnaryOperator<Scalar> transform) {

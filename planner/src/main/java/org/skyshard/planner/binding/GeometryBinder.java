@@ -1,27 +1,45 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds ADQL's geometry constructors and the functions of geometries. */
 final class GeometryBinder {
-    private static final Set<String> CONSTRUCTORS = Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID");
+    private static final Set<String> CONSTRUCTORS = Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION");
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
     private static final Set<String> EQUATORIAL_FRAMES = Set.of("ICRS", "FK5", "J2000");
+
+    private static final Pattern REGION_PATTERN =
+            Pattern.compile("(?is)(POSITION|CIRCLE|BOX|POLYGON)\\s+((?:[a-z]\\w*\\s+){0,3})([-+.\\d].*)");
 
     private final ExpressionBinder expressions;
 
@@ -76,12 +94,89 @@ final class GeometryBinder {
     Geometry findGeometry(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
-            return field == null ? null : field.geometry();
+            return field == null ? expressions.findAliasedGeometry(identifier) : field.geometry();
+        }
+        if (node instanceof SqlCase conditional) {
+            return findConditionalGeometry(conditional);
+        }
+        if (node.isA(SqlKind.QUERY)) {
+            return findSubqueryGeometry(node);
         }
         String name = ExpressionBinder.getFunctionName(node);
         return CONSTRUCTORS.contains(name)
                 ? ExpressionBinder.reportAt(node, () -> construct(name, ((SqlCall) node).getOperandList()))
                 : null;
+    }
+
+    /** Each component is a scalar subquery of its own. Equal stages run once. */
+    private @Nullable Geometry findSubqueryGeometry(SqlNode node) {
+        if (!containsConstructor(node)) {
+            return null;
+        }
+        BoundQuery query = expressions.getQueries().bindQuery(node, expressions.getScope());
+        Geometry geometry =
+                query.fields().size() == 1 ? query.fields().getFirst().geometry() : null;
+        Relation relation = Determinism.makeRepeatable(query.relation());
+        return geometry == null
+                ? null
+                : geometry.mapComponents(component -> {
+                    Column output = new Column(ValueType.DOUBLE);
+                    Column placeholder = new Column(ValueType.DOUBLE);
+                    expressions
+                            .getScope()
+                            .deferredValues
+                            .put(
+                                    placeholder,
+                                    new DeferredValue.ScalarSubquery(
+                                            Relations.project(relation, Map.of(output, component)), output));
+                    return placeholder;
+                });
+    }
+
+    /** Avoids binding every scalar subquery twice, which would take time exponential in their nesting. */
+    private static boolean containsConstructor(SqlNode node) {
+        SqlNode query = node instanceof SqlOrderBy ordered ? ordered.query : node;
+        SqlNode item =
+                query instanceof SqlSelect select ? select.getSelectList().getFirst() : query;
+        return CONSTRUCTORS.contains(
+                ExpressionBinder.getFunctionName(item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item));
+    }
+
+    /** Returns null unless every result is NULL or a geometry, all with the same shape, size and coordinate system. */
+    private @Nullable Geometry findConditionalGeometry(SqlCase conditional) {
+        List<@Nullable Geometry> results = new ArrayList<>();
+        Geometry first = null;
+        for (SqlNode node : Relations.concatenate(
+                conditional.getThenOperands(), List.of(Objects.requireNonNull(conditional.getElseOperand())))) {
+            Geometry result = findGeometry(node);
+            first = first == null ? result : first;
+            if (result == null
+                    ? !SqlUtil.isNullLiteral(node, false)
+                    : !result.hasLayoutOf(Objects.requireNonNull(first))) {
+                return null;
+            }
+            results.add(result);
+        }
+        if (first == null) {
+            return null;
+        }
+        List<Scalar> components = new ArrayList<>();
+        for (int component = 0; component < first.components().size(); component++) {
+            List<Scalar> arguments = new ArrayList<>();
+            for (int branch = 0; branch < results.size(); branch++) {
+                if (branch < results.size() - 1) {
+                    arguments.add(expressions.bindCondition(
+                            "WHEN", conditional.getWhenOperands().get(branch)));
+                }
+                Geometry result = results.get(branch);
+                arguments.add(
+                        result == null
+                                ? Constant.createNull(ValueType.DOUBLE)
+                                : result.components().get(component));
+            }
+            components.add(new Call(Function.CASE, ValueType.DOUBLE, arguments));
+        }
+        return new Geometry(first.shape(), first.frame(), components);
     }
 
     private Geometry requireGeometry(String name, SqlNode node) {
@@ -104,10 +199,11 @@ final class GeometryBinder {
         if (name.equals("CENTROID")) {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);
             Geometry geometry = requireGeometry(name, operands.getFirst());
-            if (geometry.shape() == Geometry.Shape.POLYGON) {
-                throw new InvalidCallException("CENTROID is supported only for a POINT or CIRCLE");
-            }
-            return new Geometry(Geometry.Shape.POINT, geometry.frame(), geometry.getCenter());
+            return geometry.computeCentroid();
+        }
+        if (name.equals("REGION")) {
+            Coercions.checkArgumentCount(name, operands.size(), 1, 1);
+            return parseRegion(expressions.bind(operands.getFirst()));
         }
         String frame = "";
         List<Scalar> numbers = new ArrayList<>();
@@ -157,7 +253,26 @@ final class GeometryBinder {
         }
         return name.equals("BOX")
                 ? Geometry.createBox(frame, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3))
-                : new Geometry(Geometry.Shape.valueOf(name), frame, numbers);
+                : name.equals("POLYGON")
+                        ? Geometry.createPolygon(frame, numbers)
+                        : new Geometry(Geometry.Shape.valueOf(name), frame, numbers);
+    }
+
+    /** Reads the STC-S text of one shape: its name, words that give the coordinate system, and its numbers. */
+    private static Geometry parseRegion(Scalar value) {
+        Matcher matcher = REGION_PATTERN.matcher(
+                Simplifier.simplify(value) instanceof Constant(var _, String text) ? text.strip() : "");
+        if (!matcher.matches()) {
+            throw new InvalidCallException(
+                    "REGION needs a constant string with one POSITION, CIRCLE, BOX or POLYGON, such as 'CIRCLE ICRS 10 20 0.5'");
+        }
+        List<Scalar> numbers = Arrays.stream(matcher.group(3).split("\\s+"))
+                .map(number -> Coercions.convertLiteral(Constant.of(number), ValueType.DOUBLE))
+                .toList();
+        return createGeometry(
+                matcher.group(1).toUpperCase(Locale.ROOT).replace("POSITION", "POINT"),
+                parseFrame(matcher.group(2)),
+                numbers);
     }
 
     private static String parseFrame(String system) {

@@ -57,13 +57,13 @@ final class Literals {
         }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
-            case "SMALLINT" -> ValueType.SMALLINT;
-            case "INTEGER" -> ValueType.INTEGER;
-            case "BIGINT" -> ValueType.BIGINT;
-            case "REAL" -> ValueType.REAL;
-            case "DOUBLE", "FLOAT" -> ValueType.DOUBLE;
-            case "DECIMAL" -> ValueType.DECIMAL;
-            case "CHAR", "VARCHAR", "TEXT" -> ValueType.VARCHAR;
+            case "SMALLINT", "INT2" -> ValueType.SMALLINT;
+            case "INTEGER", "INT4" -> ValueType.INTEGER;
+            case "BIGINT", "INT8", "LONG" -> ValueType.BIGINT;
+            case "REAL", "FLOAT4" -> ValueType.REAL;
+            case "DOUBLE", "FLOAT", "FLOAT8" -> ValueType.DOUBLE;
+            case "DECIMAL", "HUGEINT" -> ValueType.DECIMAL;
+            case "CHAR", "VARCHAR", "TEXT", "STRING" -> ValueType.VARCHAR;
             case "TIMESTAMP" -> ValueType.TIMESTAMP;
             default ->
                 throw new InvalidCallException("unknown type " + name + "; the types are BOOLEAN, SMALLINT, INTEGER,"

@@ -103,8 +103,10 @@ public final class QueryBinder {
         Scope scope = new Scope(parent, List.of());
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
-            if (item.recursive.booleanValue()) {
-                throw SqlErrors.create(with, "WITH RECURSIVE is not supported");
+            if (item.recursive.booleanValue()
+                    && TableResolver.findUnqualifiedTables(item.query)
+                            .contains(Scope.normalizeName(item.name.getSimple()))) {
+                throw SqlErrors.create(with, "a WITH query that refers to itself is not supported");
             }
             BoundQuery query =
                     bindQuery(item.query, scope).renameFields(item.columnList == null ? List.of() : item.columnList);

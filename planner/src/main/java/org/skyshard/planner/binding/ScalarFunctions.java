@@ -84,6 +84,20 @@ final class ScalarFunctions {
                         Constant.createNull(arguments.get(0).type()),
                         arguments.get(0)));
 
+        define("IFNULL", 2, 2, (_, arguments) -> bindCall("COALESCE", arguments));
+        define("ISFINITE", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.LESS, arguments));
+        define("ISINF", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.EQUAL, arguments));
+        define(
+                "CONCAT",
+                1,
+                Integer.MAX_VALUE,
+                (_, arguments) -> arguments.stream()
+                        .map(value -> Scalars.apply(
+                                Function.COALESCE, Scalars.cast(value, ValueType.VARCHAR), Constant.of("")))
+                        .reduce((first, second) -> Scalars.apply(Function.CONCAT, first, second))
+                        .orElseThrow());
+        define("STRPOS", 2, 2, (_, arguments) -> bindCall("POSITION", arguments.reversed()));
+        define("LEFT RIGHT", 2, 2, ScalarFunctions::bindAffix);
         defineOnStrings("LOWER", Function.LOWER, ValueType.VARCHAR, 1);
         defineOnStrings("UPPER", Function.UPPER, ValueType.VARCHAR, 1);
         defineOnStrings("CHAR_LENGTH CHARACTER_LENGTH LENGTH", Function.CHAR_LENGTH, ValueType.BIGINT, 1);
@@ -157,6 +171,28 @@ final class ScalarFunctions {
         }
         return Scalars.apply(
                 function, value, arguments.size() == 1 ? Constant.of(0L) : Coercions.toBigint(name, arguments.get(1)));
+    }
+
+    private static Scalar compareWithInfinity(String name, Function comparison, List<Scalar> arguments) {
+        return Scalars.createPredicate(
+                comparison,
+                Scalars.apply(Function.ABS, Coercions.toDouble(name, arguments.getFirst())),
+                Constant.of(Double.POSITIVE_INFINITY));
+    }
+
+    /** Binds LEFT and RIGHT. A negative count is the number of characters to omit. */
+    private static Scalar bindAffix(String name, List<Scalar> arguments) {
+        Scalar text = Coercions.requireType(name, arguments.get(0), ValueType.VARCHAR);
+        Scalar count = Coercions.toBigint(name, arguments.get(1));
+        Scalar length = Call.of(Function.CHAR_LENGTH, ValueType.BIGINT, text);
+        Scalar kept = Scalars.createCase(
+                Scalars.createPredicate(Function.LESS, count, Constant.of(0L)),
+                Scalars.apply(Function.GREATEST, Scalars.apply(Function.ADD, length, count), Constant.of(0L)),
+                Scalars.createPredicate(Function.GREATER, count, length),
+                length,
+                count);
+        Scalar skipped = name.equals("LEFT") ? Constant.of(0L) : Scalars.apply(Function.SUBTRACT, length, kept);
+        return Scalars.apply(Function.SUBSTRING, text, Scalars.apply(Function.ADD, skipped, Constant.of(1L)), kept);
     }
 
     private static Scalar bindTrim(String name, Function function, List<Scalar> arguments) {

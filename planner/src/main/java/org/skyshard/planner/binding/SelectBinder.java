@@ -102,8 +102,14 @@ final class SelectBinder {
             OrderItem key = OrderItem.parse(node);
             SelectList.Item item = selectList.findByOrdinal(key.expression());
             if (item == null) {
-                item = scope.bindInClause(
-                                Clause.SELECT, () -> Optional.ofNullable(selectList.findByName(key.expression())))
+                // The table aliases inside a set operation are not visible, so a qualified name stands for its last
+                // part.
+                SqlNode name = clause == Clause.SET_ORDER_BY
+                                && key.expression() instanceof SqlIdentifier identifier
+                                && !identifier.isStar()
+                        ? identifier.getComponent(identifier.names.size() - 1)
+                        : key.expression();
+                item = scope.bindInClause(Clause.SELECT, () -> Optional.ofNullable(selectList.findByName(name)))
                         .orElse(null);
             }
             Scalar value = item == null

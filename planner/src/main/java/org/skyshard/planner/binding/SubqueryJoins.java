@@ -148,9 +148,18 @@ final class SubqueryJoins {
         boolean neverNull =
                 any.operands().stream().allMatch(value -> Nullability.isNeverNull(builder.getRelation(), value))
                         && any.outputs().stream().allMatch(value -> Nullability.isNeverNull(subquery, value));
-        return neverNull
-                ? Constant.FALSE
-                : computeExists(Relations.filter(subquery, createPredicate(Function.IS_NULL, match)));
+        List<Scalar> conjuncts = new ArrayList<>(List.of(createPredicate(Function.IS_NULL, match)));
+        // An unequal pair makes the rows unequal, so the pairs without NULLs are join keys.
+        for (int index = 0;
+                any.comparison() == Function.EQUAL && index < any.operands().size();
+                index++) {
+            Scalar operand = any.operands().get(index);
+            Scalar output = any.outputs().get(index);
+            if (Nullability.isNeverNull(builder.getRelation(), operand) && Nullability.isNeverNull(subquery, output)) {
+                conjuncts.add(createPredicate(Function.EQUAL, operand, output));
+            }
+        }
+        return neverNull ? Constant.FALSE : computeExists(Relations.filter(subquery, Scalars.conjoin(conjuncts)));
     }
 
     private static Relation limitIfUncorrelated(Relation subquery, long limit) {

@@ -75,7 +75,8 @@ final class TableResolver {
         }
         ReleaseSchema pinned = release;
         if (pinned == null) {
-            pinned = context.pinRelease(releaseName == null || usesCurrentRelease() ? null : releaseName);
+            pinned = context.pinRelease(
+                    releaseName == null || !findUnqualifiedTables(statement).isEmpty() ? null : releaseName);
             release = pinned;
         }
         if (releaseName != null && !releaseName.equals(pinned.name())) {
@@ -87,11 +88,11 @@ final class TableResolver {
         return pinned;
     }
 
-    /** Returns true if the statement has an unqualified table name that is not the name of a WITH query. */
-    private boolean usesCurrentRelease() {
+    /** Returns the unqualified table names in the query, except those that its own WITH clauses define. */
+    static Set<String> findUnqualifiedTables(SqlNode query) {
         Set<String> tableNames = new HashSet<>();
         Set<String> commonTableNames = new HashSet<>();
-        Deque<SqlNode> pending = new ArrayDeque<>(List.of(statement));
+        Deque<SqlNode> pending = new ArrayDeque<>(List.of(query));
         while (!pending.isEmpty()) {
             SqlNode node = pending.pop();
             switch (node) {
@@ -104,7 +105,8 @@ final class TableResolver {
                     : node instanceof SqlNodeList list ? list : List.of();
             children.stream().filter(Objects::nonNull).forEach(pending::push);
         }
-        return !commonTableNames.containsAll(tableNames);
+        tableNames.removeAll(commonTableNames);
+        return tableNames;
     }
 
     private static void collectUnqualifiedTables(@Nullable SqlNode from, Set<String> names) {

@@ -73,7 +73,7 @@ public final class Estimator {
         if (!(condition instanceof Call call)) {
             return condition.equals(Constant.TRUE) ? 1 : DEFAULT_SELECTIVITY;
         }
-        DistanceCondition distance = DistanceCondition.match(call);
+        DistanceCondition distance = DistanceCondition.match(relation, call);
         if (distance != null) {
             return Math.min(
                     1, SKY_SKEW * Math.pow(Math.sin(Math.toRadians(distance.getMaximumRadius(relation)) / 2), 2));

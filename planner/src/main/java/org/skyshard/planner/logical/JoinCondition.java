@@ -1,6 +1,7 @@
 package org.skyshard.planner.logical;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +38,7 @@ public record JoinCondition(
             if (key != null) {
                 keys.add(key);
             }
-            DistanceCondition candidate = matchDistance(conjunct, leftColumns, rightColumns);
+            DistanceCondition candidate = matchDistance(join, conjunct, leftColumns, rightColumns);
             if (candidate != null && (distance == null || getRadius(join, candidate) < getRadius(join, distance))) {
                 distance = candidate;
                 distanceConjunct = conjunct;
@@ -69,8 +70,8 @@ public record JoinCondition(
     }
 
     private static @Nullable DistanceCondition matchDistance(
-            Scalar conjunct, Set<Column> leftColumns, Set<Column> rightColumns) {
-        DistanceCondition distance = DistanceCondition.match(conjunct);
+            Relation.Join join, Scalar conjunct, Set<Column> leftColumns, Set<Column> rightColumns) {
+        DistanceCondition distance = DistanceCondition.match(join, conjunct);
         if (distance == null) {
             return null;
         }
@@ -83,7 +84,7 @@ public record JoinCondition(
         return null;
     }
 
-    private static boolean isComputedFrom(Scalar value, Set<Column> columns) {
+    static boolean isComputedFrom(Scalar value, Collection<Column> columns) {
         return Scalars.referencesAny(value, columns) && Scalars.referencesOnly(value, columns);
     }
 }

@@ -16,6 +16,10 @@ import org.skyshard.planner.scalar.Types;
 public record ValueRange(double minimum, double maximum) {
     private static final ValueRange UNBOUNDED = new ValueRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
+    private static final double MAXIMUM_COUNT = 1e15;
+    /** Exceeds the magnitude of the natural logarithm of every finite DOUBLE. */
+    private static final double MAXIMUM_LOGARITHM = 750;
+
     /** Derives the bounds from column statistics. They hold up to rounding errors of a few ulps. */
     public static ValueRange derive(Relation relation, Scalar value) {
         if (!Types.isNumeric(value.type())) {
@@ -30,6 +34,10 @@ public record ValueRange(double minimum, double maximum) {
 
     public double getWidth() {
         return maximum - minimum;
+    }
+
+    public boolean isWithin(double magnitude) {
+        return minimum >= -magnitude && maximum <= magnitude;
     }
 
     private static ValueRange deriveColumn(Relation relation, Column column) {
@@ -58,6 +66,15 @@ public record ValueRange(double minimum, double maximum) {
             case Relation.Join join ->
                 deriveColumn(join.left().getColumns().contains(column) ? join.left() : join.right(), column);
             case Relation.Union _, Relation.Expand _ -> UNBOUNDED;
+            case Relation.Aggregate(var input, var _, var calls)
+            when calls.containsKey(column) -> {
+                Aggregation call = calls.get(column);
+                yield switch (call.function()) {
+                    case MIN, MAX, AVG, PERCENTILE_CONT, PERCENTILE_DISC ->
+                        derive(input, call.arguments().getFirst());
+                    default -> call.isCount() ? enclose(0, MAXIMUM_COUNT) : UNBOUNDED;
+                };
+            }
             case Relation.Unary unary -> deriveColumn(unary.input(), column);
         };
     }
@@ -75,12 +92,16 @@ public record ValueRange(double minimum, double maximum) {
             case MULTIPLY -> first.multiply(last);
             case DIVIDE -> {
                 if (last.minimum <= 0 && last.maximum >= 0) {
-                    yield UNBOUNDED;
+                    yield first.minimum >= 0 && last.minimum == 0 ? enclose(0, Double.POSITIVE_INFINITY) : UNBOUNDED;
                 }
                 ValueRange quotient = first.multiply(enclose(1 / last.minimum, 1 / last.maximum));
                 yield Types.isInteger(call.type()) ? quotient.roundOutward() : quotient;
             }
             case ABS -> enclose(0, Math.max(-first.minimum, first.maximum));
+            case LN, LOG10 ->
+                first.maximum < Double.MAX_VALUE ? enclose(-MAXIMUM_LOGARITHM, MAXIMUM_LOGARITHM) : UNBOUNDED;
+            case MOD -> enclose(last.minimum, last.maximum, -last.minimum, -last.maximum);
+            case FAIL_IF -> last;
             case SQRT -> enclose(0, Math.sqrt(first.maximum));
             case POWER ->
                 last.equals(enclose(2))
@@ -89,6 +110,10 @@ public record ValueRange(double minimum, double maximum) {
             case FLOOR, CEILING -> first.roundOutward();
             case CAST -> Types.isInteger(call.type()) ? first.roundOutward() : UNBOUNDED;
             case SIN, COS, SIGN -> enclose(-1, 1);
+            case DISTANCE -> enclose(0, 180);
+            case RADIANS -> first.multiply(enclose(Math.PI / 180));
+            case DEGREES -> first.multiply(enclose(180 / Math.PI));
+            case ROUND, TRUNCATE -> last.minimum >= 0 ? first.roundOutward() : UNBOUNDED;
             case LEAST, GREATEST, COALESCE -> combineAlternatives(call, ranges);
             case CASE ->
                 combineAlternatives(
@@ -105,9 +130,12 @@ public record ValueRange(double minimum, double maximum) {
         double minimum = ranges.stream().mapToDouble(ValueRange::minimum).min().orElseThrow();
         double maximum = ranges.stream().mapToDouble(ValueRange::maximum).max().orElseThrow();
         for (Scalar argument : call.arguments()) {
-            // LEAST skips NULLs, so only an argument that is never NULL bounds it.
+            // LEAST and GREATEST skip NULLs, so only an argument that is never NULL bounds them.
             if (call.function() == Function.LEAST && Constant.getNumber(argument) < maximum) {
                 maximum = Constant.getNumber(argument);
+            }
+            if (call.function() == Function.GREATEST && Constant.getNumber(argument) > minimum) {
+                minimum = Constant.getNumber(argument);
             }
         }
         return new ValueRange(minimum, maximum);

@@ -21,6 +21,7 @@ import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.KnownRows;
 import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
@@ -129,7 +130,8 @@ final class ConstraintExtractor {
     }
 
     private void addRegionOrIds(Call call, List<ScanConstraint> constraints) {
-        DistanceCondition distance = DistanceCondition.match(call);
+        DistanceCondition distance =
+                call.function() == Function.OR ? null : DistanceCondition.match(Relations.SINGLE_ROW, call);
         if (distance != null) {
             for (DistanceCondition oriented : List.of(distance, distance.reverse())) {
                 Distribution.StoredColumn position = findSlicePosition(oriented.first());

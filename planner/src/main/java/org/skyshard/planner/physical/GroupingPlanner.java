@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.ValueType;
@@ -25,6 +26,8 @@ import org.skyshard.planner.scalar.Types;
 final class GroupingPlanner {
     /** The assumed number of partial states of one group that each worker sends. */
     private static final int PARTIALS_PER_WORKER = 4;
+    /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
+    private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
     private final Estimator estimator;
     private final StageGraph stages;
@@ -66,10 +69,27 @@ final class GroupingPlanner {
                 merged.createParent().setAggregate(message), aggregate.getColumns(), merged.distribution());
     }
 
-    Fragment planWindow(Relation.Window window, List<Fragment> branches) {
-        Fragment colocated = isLocal(window.input(), branches, window.partition())
-                ? branches.getFirst()
-                : stages.colocate(branches, window.partition(), estimator.estimateBytes(window.input()));
+    Fragment planWindow(Relation.Window window, @Nullable RankLimit limit, List<Fragment> branches) {
+        if (isLocal(window.input(), branches, window.partition())) {
+            return evaluateWindow(window, branches.getFirst());
+        }
+        List<Fragment> inputs = branches;
+        if (limit != null
+                && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()
+                        <= MAXIMUM_RANKED_ROWS) {
+            inputs = StagePlanner.mapBranches(
+                    branches,
+                    branch -> branch.isSingle()
+                            ? branch
+                            : evaluateWindow(window, branch)
+                                    .filter(limit.createCondition())
+                                    .select(branch.columns()));
+        }
+        return evaluateWindow(
+                window, stages.colocate(inputs, window.partition(), estimator.estimateBytes(window.input())));
+    }
+
+    private Fragment evaluateWindow(Relation.Window window, Fragment colocated) {
         List<Scalar> operands = new ArrayList<>();
         for (WindowFunction call : window.calls().values()) {
             operands.addAll(call.arguments());

@@ -12,6 +12,8 @@ import org.skyshard.plan.JoinType;
 import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.planner.logical.DistanceCondition;
+import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.IntervalCondition;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
@@ -24,6 +26,9 @@ import org.skyshard.planner.scalar.Scalars;
 
 /** A join and the branches of its inputs. The left input probes, and the right input is the build side. */
 record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> left, List<Fragment> right) {
+    /** With fewer rows for each key in either input, testing all pairs costs less than sorting. */
+    private static final int MINIMUM_INDEXED_GROUP_ROWS = 8;
+
     JoinInputs(Relation.Join join, List<Fragment> left, List<Fragment> right) {
         this(join, JoinCondition.analyze(join), left, right);
     }
@@ -57,6 +62,21 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
         Fragment rightInput =
                 build.compute(keys.stream().map(JoinCondition.Key::right).toList(), computed);
         Join.Builder message = Join.newBuilder().setType(join.type()).setParentKey(parentKey);
+        IntervalCondition interval = IntervalCondition.match(join);
+        if (interval != null
+                && hasLargeGroups(
+                        join.left(), keys.stream().map(JoinCondition.Key::left).toList())
+                && hasLargeGroups(
+                        join.right(),
+                        keys.stream().map(JoinCondition.Key::right).toList())) {
+            leftInput = leftInput.compute(List.of(interval.leftMinimum(), interval.leftMaximum()), computed);
+            rightInput = rightInput.compute(List.of(interval.rightMinimum(), interval.rightMaximum()), computed);
+            message.getOverlapBuilder()
+                    .setLeftMinimum(leftInput.getIndex(interval.leftMinimum(), computed))
+                    .setLeftMaximum(leftInput.getIndex(interval.leftMaximum(), computed))
+                    .setRightMinimum(rightInput.getIndex(interval.rightMinimum(), computed))
+                    .setRightMaximum(rightInput.getIndex(interval.rightMaximum(), computed));
+        }
         List<Scalar> residual = new ArrayList<>(condition.conjuncts());
         for (JoinCondition.Key key : keys) {
             message.addLeftKeys(leftInput.getIndex(key.left(), computed))
@@ -112,6 +132,11 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
         return key.nullsEqual()
                 && !Nullability.isNeverNull(join.left(), key.left())
                 && !Nullability.isNeverNull(join.right(), key.right());
+    }
+
+    private static boolean hasLargeGroups(Relation input, List<Scalar> keys) {
+        Estimator estimator = new Estimator();
+        return estimator.estimateRows(input) >= MINIMUM_INDEXED_GROUP_ROWS * estimator.estimateGroups(input, keys);
     }
 
     private static Expression encodeCondition(List<Scalar> conjuncts, Fragment leftInput, Fragment rightInput) {

@@ -73,6 +73,12 @@ final class JoinPlanner {
     /** The build side is the one that can be broadcast, and otherwise the smaller one. */
     private boolean prefersSwap(JoinInputs inputs) {
         Relation.Join join = inputs.join();
+        // A search uses each row's own radius only on the probe side, and otherwise the bound on all of them.
+        if (inputs.hasLeftRadius() != inputs.swap().hasLeftRadius()
+                && inputs.condition().getMaximumRadius(join) > MAXIMUM_CELL_RADIUS_DEGREES
+                && prefersDistance(inputs)) {
+            return !inputs.hasLeftRadius();
+        }
         if (isSingle(inputs.left()) != isSingle(inputs.right())) {
             boolean leftSmall = isSmall(join.left(), inputs.left());
             if (leftSmall || isSmall(join.right(), inputs.right())) {

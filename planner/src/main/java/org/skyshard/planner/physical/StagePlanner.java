@@ -3,6 +3,7 @@ package org.skyshard.planner.physical;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,8 @@ public final class StagePlanner {
     private final StageGraph stages;
     private final double overlapDegrees;
     private final Map<Object, Fragment> sharedFragments = new HashMap<>();
+    /** The limits of the filters being planned, each until its window is reached. */
+    private final IdentityHashMap<Relation.Window, RankLimit> rankLimits = new IdentityHashMap<>();
 
     public StagePlanner(Estimator estimator, PlannerOptions options, int workerCount, double overlapDegrees) {
         this.estimator = estimator;
@@ -80,8 +83,13 @@ public final class StagePlanner {
         return switch (relation) {
             case Relation.Scan scan -> List.of(planScan(scan));
             case Relation.Values values -> List.of(planValues(values));
-            case Relation.Filter(var input, var condition) ->
-                mapBranches(plan(input, groupingKeys), branch -> branch.filter(condition));
+            case Relation.Filter filter -> {
+                RankLimit limit = RankLimit.match(filter);
+                if (limit != null) {
+                    rankLimits.put(limit.window(), limit);
+                }
+                yield mapBranches(plan(filter.input(), groupingKeys), branch -> branch.filter(filter.condition()));
+            }
             case Relation.Project(var input, var assignments) -> {
                 Set<Column> inputKeys = new HashSet<>();
                 groupingKeys.forEach(key -> Scalars.collectColumns(assignments.getOrDefault(key, key), inputKeys));
@@ -94,7 +102,10 @@ public final class StagePlanner {
                         .planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys()))));
             case Relation.Window window ->
                 List.of(new GroupingPlanner(estimator, stages)
-                        .planWindow(window, plan(window.input(), new HashSet<>(window.partition()))));
+                        .planWindow(
+                                window,
+                                rankLimits.remove(window),
+                                plan(window.input(), new HashSet<>(window.partition()))));
             case Relation.Sort sort ->
                 List.of(new SortPlanner(estimator, stages).planSort(sort, plan(sort.input(), Set.of())));
             case Relation.Join join -> planJoin(join, groupingKeys);

@@ -12,6 +12,7 @@ import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.ColumnOrigin;
 import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -30,7 +31,8 @@ public final class Decorrelator {
         if (outerColumns.isEmpty()) {
             return Relations.join(type, left, right, condition);
         }
-        PredicatePullUp.Result pulled = new PredicatePullUp(outerColumns).pull(right);
+        // Without its correlated conditions, a subquery is also evaluated for rows that no outer row selects.
+        PredicatePullUp.Result pulled = Failures.canFail(right) ? null : new PredicatePullUp(outerColumns).pull(right);
         if (pulled != null) {
             return Relations.join(
                     type, left, pulled.relation(), Scalars.conjoin(Scalars.conjoin(pulled.conjuncts()), condition));

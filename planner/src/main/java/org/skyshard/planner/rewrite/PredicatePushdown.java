@@ -9,6 +9,7 @@ import java.util.Set;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.logical.ColumnOrigin;
+import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -50,7 +51,7 @@ final class PredicatePushdown {
 
     private static Relation pushOnKeys(Relation relation, List<Column> keys, List<Scalar> conjuncts) {
         List<Scalar> remaining = new ArrayList<>(conjuncts);
-        List<Scalar> pushed = removeOver(remaining, keys);
+        List<Scalar> pushed = removeOver(relation, remaining, keys);
         return filter(Relations.mapInputs(relation, input -> push(input, pushed)), remaining);
     }
 
@@ -79,14 +80,19 @@ final class PredicatePushdown {
         if (type == JoinType.INNER) {
             condition.addAll(above);
             above.clear();
+            // In the join's condition, join ordering could move these before a join that drops their rows.
+            condition.removeIf(conjunct ->
+                    (Scalars.referencesOnly(conjunct, leftColumns) || Scalars.referencesOnly(conjunct, rightColumns))
+                            && Failures.canFail(join, conjunct)
+                            && above.add(conjunct));
         }
         if (type == JoinType.INNER || type == JoinType.SEMI) {
-            left.addAll(removeOver(condition, leftColumns));
+            left.addAll(removeOver(join, condition, leftColumns));
             left.addAll(inferFilters(join.left(), condition));
         }
         if (type != JoinType.FULL) {
-            left.addAll(removeOver(above, leftColumns));
-            right.addAll(removeOver(condition, rightColumns));
+            left.addAll(removeOver(join, above, leftColumns));
+            right.addAll(removeOver(join, condition, rightColumns));
             right.addAll(inferFilters(join.right(), condition));
         }
         return filter(
@@ -122,10 +128,12 @@ final class PredicatePushdown {
         return inferred;
     }
 
-    /** Removes and returns the conjuncts that reference only the columns. */
-    private static List<Scalar> removeOver(List<Scalar> conjuncts, Collection<Column> columns) {
+    /** Removes and returns the conjuncts that reference only the columns and cannot fail. */
+    private static List<Scalar> removeOver(Relation relation, List<Scalar> conjuncts, Collection<Column> columns) {
         List<Scalar> removed = new ArrayList<>();
-        conjuncts.removeIf(conjunct -> Scalars.referencesOnly(conjunct, columns) && removed.add(conjunct));
+        conjuncts.removeIf(conjunct -> Scalars.referencesOnly(conjunct, columns)
+                && !Failures.canFail(relation, conjunct)
+                && removed.add(conjunct));
         return removed;
     }
 

@@ -146,14 +146,16 @@ public final class Scalars {
 
     /** Returns true if the expression has integer arithmetic or a narrowing cast, which fail for some values. */
     public static boolean canOverflow(Scalar scalar) {
-        return contains(
-                scalar,
-                term -> term instanceof Call call
-                        && switch (call.function()) {
-                            case CAST -> !Types.isWidening(call.getArgument(0).type(), call.type());
-                            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, ROUND -> Types.isInteger(call.type());
-                            default -> false;
-                        });
+        return contains(scalar, term -> term instanceof Call call && isFallible(call));
+    }
+
+    /** Returns true if the call itself fails for some values of its arguments. */
+    public static boolean isFallible(Call call) {
+        return switch (call.function()) {
+            case CAST -> !Types.isWidening(call.getArgument(0).type(), call.type());
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, ROUND -> Types.isInteger(call.type());
+            default -> false;
+        };
     }
 
     /** Returns true if the function's result is NULL whenever one of its arguments is. */

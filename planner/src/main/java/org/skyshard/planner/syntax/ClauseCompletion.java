@@ -2,6 +2,7 @@ package org.skyshard.planner.syntax;
 
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CROSS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DISTINCT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FETCH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FROM;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GROUP;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HAVING;
@@ -10,8 +11,11 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NATURAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NULL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ON;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ROW;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ROWS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SELECT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.USING;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VALUES;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.WHERE;
@@ -24,7 +28,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.parser.impl.Token;
 
-/** Adds the tokens that Calcite's grammar needs in two forms of standard SQL. */
+/** Adds the tokens that Calcite's grammar needs in some forms of standard SQL. */
 final class ClauseCompletion {
     /** The state inside one pair of parentheses. */
     private static final class Level {
@@ -63,6 +67,14 @@ final class ClauseCompletion {
                     }
                 }
                 case CROSS, NATURAL -> level.needsCondition = false;
+                case ROW, ROWS -> {
+                    // Without a count, FETCH FIRST ROW ONLY takes one row. See QueryText.getNumber.
+                    if (output.size() >= 2 && output.get(output.size() - 2).kind == FETCH) {
+                        Token count = TokenAdapter.copyToken(token, UNSIGNED_INTEGER_LITERAL);
+                        count.image = "0";
+                        output.add(count);
+                    }
+                }
                 case JOIN -> {
                     level.lastJoinIndex = output.size() + 1;
                     if (level.needsCondition) {

@@ -12,6 +12,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.BOTH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.BY;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CAST;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COLON;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CROSS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CUBE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CURRENT;
@@ -70,6 +71,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OVER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PARTITION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.POSITION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PRECEDING;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PRECISION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUALIFY;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_STRING;
@@ -98,6 +100,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNKNOWN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.USING;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VALUES;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VARYING;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.WHEN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.WHERE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.WINDOW;
@@ -196,6 +199,9 @@ final class Keywords {
         if (owner == CAST && (previous == AS || getKind(tokens, index - 2) == AS)) {
             return true;
         }
+        if (previous == COLON || (getKind(tokens, index - 2) == COLON && (kind == PRECISION || kind == VARYING))) {
+            return true;
+        }
         if (previous == DOT || (previous == AS && owner != CAST)) {
             return false;
         }
@@ -203,6 +209,8 @@ final class Keywords {
             case CAST, SUBSTRING, TRIM, POSITION, ROLLUP, CUBE, ANY, SOME -> next == LPAREN;
             case FILTER -> previous == RPAREN && next == LPAREN;
             case GROUPING -> next == SETS;
+            case LEFT, RIGHT -> next != LPAREN;
+            case OFFSET -> next == UNSIGNED_INTEGER_LITERAL || next == APPROX_NUMERIC_LITERAL;
             case WITHIN -> next == GROUP;
             case PARTITION -> next == BY;
             case WINDOW -> getKind(tokens, index + 2) == AS;
@@ -226,7 +234,8 @@ final class Keywords {
     }
 
     private static boolean isFrameUnit(int previous, int next, int owner) {
-        boolean startsBound = next == BETWEEN
+        boolean startsBound = next == LPAREN
+                || next == BETWEEN
                 || next == UNBOUNDED
                 || next == CURRENT
                 || next == UNSIGNED_INTEGER_LITERAL

@@ -51,8 +51,11 @@ public final class QueryText {
         return getNumber(literal.getValueAs(BigDecimal.class).intValue());
     }
 
-    /** Returns the number that a token number stands for, negated if that is negative. */
+    /** Returns the number that a token number stands for, negated if that is negative. Token 0 is an implicit 1. */
     public BigDecimal getNumber(int tokenNumber) {
+        if (tokenNumber == 0) {
+            return BigDecimal.ONE;
+        }
         String image = tokens.get(Math.abs(tokenNumber) - 1).image;
         try {
             return tokenNumber < 0 ? new BigDecimal(image).negate() : new BigDecimal(image);

@@ -17,6 +17,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FETCH;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GROUPS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IGNORE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ILIKE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INTERSECT;
@@ -25,11 +26,13 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LIMIT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.MINUS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NOT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NULLS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OFFSET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OR;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ORDER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PLUS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.POSITION;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RESPECT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ROWS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SELECT;
@@ -69,7 +72,8 @@ final class TokenAdapter {
         while (index < input.size()) {
             index += adaptToken(index);
         }
-        return ConnectiveGrouping.groupOperands(ClauseCompletion.completeClauses(output));
+        return ConnectiveGrouping.groupOperands(
+                ClauseCompletion.completeClauses(OperandGrouping.groupOperands(output)));
     }
 
     Set<SqlParserPos> getGroupsFrames() {
@@ -103,6 +107,15 @@ final class TokenAdapter {
             case CARET ->
                 throw SqlErrors.create(token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
             case RPAREN -> owners.poll();
+            case IGNORE, RESPECT -> {
+                // The grammar expects the null treatment after the argument list.
+                if (Keywords.getKind(input, index + 1) == NULLS && Keywords.getKind(input, index + 2) == RPAREN) {
+                    output.add(output.size() - 1, input.get(index + 2));
+                    output.add(input.get(index + 1));
+                    owners.poll();
+                    return 3;
+                }
+            }
             case CASE -> caseDepth++;
             case END -> caseDepth--;
             case AND, OR, PLUS, MINUS, STAR, SLASH, CONCAT, NOT, LIKE, ILIKE, BETWEEN, UNION, INTERSECT, EXCEPT -> {

@@ -1,0 +1,45 @@
+package org.skyshard.planner.logical;
+
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/** Finds the expressions that may raise an error, which rewrites must not evaluate for additional rows. */
+public final class Failures {
+    /** Below 2^63 by more than the rounding errors of a derived range. */
+    private static final double SAFE_BIGINT_MAGNITUDE = 9.2e18;
+
+    private Failures() {}
+
+    /** Returns false if column statistics prove that no conversion or integer arithmetic in the value fails. */
+    public static boolean canFail(Relation relation, Scalar value) {
+        return Scalars.contains(
+                value, term -> term instanceof Call call && Scalars.isFallible(call) && !isSafe(relation, call));
+    }
+
+    /** Returns true if an expression of any operator in the tree can fail. */
+    public static boolean canFail(Relation relation) {
+        return Relations.contains(
+                relation,
+                node -> node.getScalars().stream()
+                        .anyMatch(value ->
+                                canFail(node instanceof Relation.Unary unary ? unary.input() : node, value)));
+    }
+
+    private static boolean isSafe(Relation relation, Call call) {
+        boolean isCast = call.function() == Function.CAST;
+        if (isCast && (call.type() == ValueType.VARCHAR || call.getArgument(0).type() == ValueType.BOOLEAN)) {
+            return true;
+        }
+        ValueRange range =
+                ValueRange.derive(relation, isCast || call.function() == Function.DIVIDE ? call.getArgument(0) : call);
+        return range.isWithin(
+                switch (call.type()) {
+                    case SMALLINT -> Short.MAX_VALUE;
+                    case INTEGER -> Integer.MAX_VALUE;
+                    default -> SAFE_BIGINT_MAGNITUDE;
+                });
+    }
+}
