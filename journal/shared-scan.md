@@ -53,6 +53,26 @@ beside other work; with every core scanning, memory bandwidth could favor a smal
 
 Running queries that read the same columns one after another gained 3% (measured by sorting them by template).
 
+## Random accesses
+The top of the profile was loops such as `limb[group[i]] += digit[i]`, at over 1 ns for each element. Removing the carry
+branch from that loop gained nothing, and neither did fewer instructions in the loop that masks NULLs: the time was cache
+misses, because each query finds its tables evicted by the other 39. Reading one element of every cache line of a table in
+order, just before the random accesses, gained 4-8% in three runs. It applies to sums, counts, maxima, group lookups and
+visit columns of up to 256 KB, when there are at least as many accesses as lines.
+
+## Processors without AVX-512
+Measured with `-XX:UseAVX=2` on the same machine, each against the row before it:
+
+| Change | Time of the mix |
+| --- | --- |
+| no `abs` or maximum reduction of long lanes, which boxed their vectors (allocation 157 to 114 bytes per row) | -1.5% |
+| bounds of magnitudes from the high 32 bits, in int lanes | -1.5% |
+| a kernel for runs of values that need two limbs instead of three | -3.5% |
+| bitmap to row indexes by the Vector API's `compress` (it boxes there; not kept) | +5% |
+| the same by a table of 256 index vectors | -2.5% |
+
+With AVX-512 the first three together gained 1.5%.
+
 ## Not done
 Reading single rows of output-only columns. A column is skipped only if no row of the batch survives. In the mix the column
 is nearly always decoded for another query, but a lone selective extraction decodes all of its columns.

@@ -122,7 +122,12 @@ final class ExactSums {
         int limbCount = topLimb - getLimbIndex(unitExponent) + 1;
         boolean longRuns = grouping.hasRuns() && grouping.getRunCount() <= count / MINIMUM_MEAN_RUN_LENGTH;
         if (longRuns && limbCount <= SumKernels.RUN_LIMB_COUNT) {
-            SumKernels.sumRuns(term, left, right, origin + LIMB_BITS * topLimb, grouping, workspace.digits);
+            int exponent = origin + LIMB_BITS * topLimb;
+            if (term == SumKernels.Term.VALUE && limbCount < SumKernels.RUN_LIMB_COUNT) {
+                SumKernels.sumShortValues(left, exponent, grouping, workspace.digits);
+            } else {
+                SumKernels.sumRuns(term, left, right, exponent, grouping, workspace.digits);
+            }
             for (int index = 0; index < limbCount; index++) {
                 addRunSums(topLimb - index, workspace.digits, index, grouping);
             }

@@ -62,6 +62,13 @@ final class KeyKernels {
 
     /** Returns the greatest key in [start, end), or Long.MIN_VALUE if the range is empty. */
     static long findMaximum(long[] keys, int start, int end) {
+        if (!ValueKernels.HAS_LONG_MAXIMUM) {
+            long greatest = Long.MIN_VALUE;
+            for (int i = start; i < end; i++) {
+                greatest = Math.max(greatest, keys[i]);
+            }
+            return greatest;
+        }
         LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
         LongVector identity = LongVector.broadcast(LONGS, Long.MIN_VALUE);
         LongVector maximum = identity;
@@ -124,6 +131,14 @@ final class KeyKernels {
 
     /** Returns the greatest key in [start, end) whose element of {@link #rankKeys} is at most {@code rank}. */
     static long findRankedKey(long[] keys, int start, int end, long[] ranks, long rank) {
+        if (!ValueKernels.HAS_LONG_MAXIMUM) {
+            long greatest = Long.MIN_VALUE;
+            for (int i = start; i < end; i++) {
+                long exceeds = rank - ranks[i - start] >> 63;
+                greatest = Math.max(greatest, keys[i] & ~exceeds | Long.MIN_VALUE & exceeds);
+            }
+            return greatest;
+        }
         LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
         LongVector identity = LongVector.broadcast(LONGS, Long.MIN_VALUE);
         LongVector maximum = identity;

@@ -6,6 +6,7 @@ import static org.skyshard.executor.aggregate.ValueKernels.LANES;
 import static org.skyshard.executor.aggregate.ValueKernels.LONGS;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -71,6 +72,32 @@ final class SumKernels {
         }
     }
 
+    /** As {@link #sumRuns} of values that are multiples of 2^(exponent - 50), as most REAL values are, with half the operations. */
+    static void sumShortValues(double[] values, int exponent, Grouping grouping, long[] sums) {
+        DoubleVector highOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
+        DoubleVector lowOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent - LIMB_BITS));
+        LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
+        int[] starts = grouping.getRunStarts();
+        int[] ends = grouping.getRunEnds();
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            LongVector high = LongVector.zero(LONGS);
+            LongVector low = high;
+            int end = ends[run];
+            for (int i = starts[run]; i < end; i += LANES) {
+                DoubleVector value = DoubleVector.zero(DOUBLES)
+                        .blend(
+                                DoubleVector.fromArray(DOUBLES, values, i),
+                                laneIndexes.lt(end - i).cast(DOUBLES));
+                DoubleVector shifted = value.add(highOffset);
+                high = high.add(shifted.reinterpretAsLongs().sub(highOffset.reinterpretAsLongs()));
+                shifted = value.sub(shifted.sub(highOffset)).add(lowOffset);
+                low = low.add(shifted.reinterpretAsLongs().sub(lowOffset.reinterpretAsLongs()));
+            }
+            sums[RUN_LIMB_COUNT * run] = high.reduceLanes(VectorOperators.ADD);
+            sums[RUN_LIMB_COUNT * run + 1] = low.reduceLanes(VectorOperators.ADD);
+        }
+    }
+
     /** Writes the rounded products, or their rounding errors. */
     static void multiplyValues(Term term, double[] left, double[] right, int count, double[] output) {
         double roundedWeight = term == Term.PRODUCT_ERROR ? -1 : 0;
@@ -83,22 +110,24 @@ final class SumKernels {
 
     /**
      * Splits each value into an integer multiple of 2^exponent and a residual, and returns the greatest magnitude of a
-     * residual.
+     * residual, truncated to its high 32 bits. That keeps its exponent, because no residual is subnormal.
      *
      * @param digits receives the integers
      */
     static double splitValues(double[] values, int count, int exponent, double[] residuals, long[] digits) {
         DoubleVector offset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
-        LongVector maximum = LongVector.zero(LONGS);
+        IntVector maximum = IntVector.zero(ValueKernels.INTS);
         for (int i = 0; i < count; i += LANES) {
             DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, i);
             DoubleVector shifted = vector.add(offset);
             DoubleVector residual = vector.sub(shifted.sub(offset));
             shifted.reinterpretAsLongs().sub(offset.reinterpretAsLongs()).intoArray(digits, i);
             residual.intoArray(residuals, i);
-            maximum = maximum.max(residual.reinterpretAsLongs().and(Long.MAX_VALUE));
+            maximum = maximum.max(residual.reinterpretAsLongs()
+                    .and(Long.MAX_VALUE & ~ValueKernels.LOW_WORD)
+                    .reinterpretAsInts());
         }
-        return Double.longBitsToDouble(maximum.reduceLanes(VectorOperators.MAX));
+        return Double.longBitsToDouble((long) maximum.reduceLanes(VectorOperators.MAX) << 32);
     }
 
     /** Returns 64 bits, of which bit i is set if digit {@code start + i} is not zero. */

@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -15,9 +16,14 @@ import jdk.incubator.vector.VectorSpecies;
 final class ValueKernels {
     static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
     static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    static final long LOW_WORD = 0xFFFFFFFFL;
     static final int LANES = LONGS.length();
     /** The magnitude, in bits, up to which {@link #convertIntegers} is exact. */
     static final int CONVERTED_BIT_COUNT = 51;
+
+    /** Without AVX-512, reducing long lanes to their maximum has no instruction, and allocates the vector. */
+    static final boolean HAS_LONG_MAXIMUM = LONGS.vectorBitSize() >= 512;
 
     private static final VectorSpecies<Float> FLOATS =
             VectorSpecies.of(float.class, VectorShape.forBitSize(LANES * Float.SIZE));
@@ -25,14 +31,18 @@ final class ValueKernels {
 
     private ValueKernels() {}
 
-    /** The greatest magnitude of some values, and the least that is not zero, which is infinite if all are. */
+    /**
+     * Bounds of the magnitudes of some values, within 2^-19: an upper one, which is zero if all values are, and a lower one
+     * for those that are not zero, which is infinite if all are. The kernels compare only the high 32 bits of a double,
+     * which takes one instruction on every processor.
+     */
     record Magnitudes(double maximum, double minimum) {
-        static Magnitudes createFromBits(long maximumBits, long minimumBitsLessOne) {
+        static Magnitudes createFromHighWords(int maximum, int minimum) {
             return new Magnitudes(
-                    Double.longBitsToDouble(maximumBits),
-                    minimumBitsLessOne == Long.MAX_VALUE
+                    Double.longBitsToDouble((long) maximum << 32),
+                    minimum == Integer.MAX_VALUE
                             ? Double.POSITIVE_INFINITY
-                            : Double.longBitsToDouble(minimumBitsLessOne + 1));
+                            : Double.longBitsToDouble(((long) minimum << 32) + 1));
         }
 
         Magnitudes combineWith(Magnitudes other) {
@@ -45,8 +55,8 @@ final class ValueKernels {
      * zero at the positions that are not in {@code valid}. The output may be the input.
      */
     static Magnitudes maskDoubles(double[] values, int first, int end, long[] valid, double[] output) {
-        LongVector maximum = LongVector.zero(LONGS);
-        LongVector minimum = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+        IntVector maximum = IntVector.zero(INTS);
+        IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         for (int start = first; start < end; start += Long.SIZE) {
             long bits = valid[start >>> 6];
             long numbers = 0;
@@ -57,14 +67,16 @@ final class ValueKernels {
                 vector = DoubleVector.zero(DOUBLES).blend(vector, mask);
                 vector.intoArray(output, start + i);
                 LongVector magnitude = vector.reinterpretAsLongs().and(Long.MAX_VALUE);
-                maximum = maximum.max(magnitude);
+                maximum = maximum.max(magnitude.add(LOW_WORD).reinterpretAsInts());
                 // The subtraction turns zero into the greatest value, which the minimum ignores.
-                minimum = minimum.min(magnitude.sub(1).and(Long.MAX_VALUE));
+                minimum = minimum.min(magnitude.sub(1).and(Long.MAX_VALUE).reinterpretAsInts());
             }
             valid[start >>> 6] = numbers;
         }
-        return Magnitudes.createFromBits(
-                maximum.reduceLanes(VectorOperators.MAX), minimum.reduceLanes(VectorOperators.MIN));
+        IntVector highWords = LongVector.broadcast(LONGS, ~LOW_WORD).reinterpretAsInts();
+        return Magnitudes.createFromHighWords(
+                maximum.and(highWords).reduceLanes(VectorOperators.MAX),
+                minimum.blend(Integer.MAX_VALUE, highWords.eq(0)).reduceLanes(VectorOperators.MIN));
     }
 
     /** Converts the first {@code count} values; the input needs no padding. */
@@ -92,7 +104,7 @@ final class ValueKernels {
                         .blend(
                                 LongVector.fromArray(LONGS, integers, start + i),
                                 VectorMask.fromLong(LONGS, bits >>> i));
-                usedBits = usedBits.or(vector.abs());
+                usedBits = usedBits.or(vector.blend(vector.neg(), vector.lt(0)));
                 vector.add(Double.doubleToRawLongBits(INTEGER_OFFSET))
                         .reinterpretAsDoubles()
                         .sub(INTEGER_OFFSET)

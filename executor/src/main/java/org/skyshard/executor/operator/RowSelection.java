@@ -1,9 +1,6 @@
 package org.skyshard.executor.operator;
 
 import java.util.Arrays;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
 import org.skyshard.common.vector.Bitmaps;
 
 /** A reusable selection that owns its arrays and converts between its representations on first use. */
@@ -11,14 +8,8 @@ public final class RowSelection implements Selection {
     private static final long[] NO_WORDS = {};
     private static final int[] NO_ROWS = {};
     private static final int UNROLL_COUNT = 4;
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     /** Conversion writes this many indexes at once at most, and so may write them beyond the last one. */
-    private static final int SPARE_ROW_COUNT = Math.max(UNROLL_COUNT, INTS.length());
-
-    private static final boolean HAS_COMPRESS_INSTRUCTION = INTS.vectorBitSize() >= 512;
-    private static final int MINIMUM_SIMD_ROW_COUNT = 256;
-    /** The SIMD conversion is the faster one from one selected row in this many. */
-    private static final int SIMD_DENSITY_FACTOR = 12;
+    private static final int SPARE_ROW_COUNT = Math.max(UNROLL_COUNT, RowIndexKernels.LANE_COUNT);
 
     private long[] bitmap = NO_WORDS;
     private int[] rows = NO_ROWS;
@@ -130,8 +121,8 @@ public final class RowSelection implements Selection {
     }
 
     private void convertBitmapToRows() {
-        if (HAS_COMPRESS_INSTRUCTION && rowCount >= MINIMUM_SIMD_ROW_COUNT && count * SIMD_DENSITY_FACTOR > rowCount) {
-            compressRowIndexes(bitmap, rowCount, rows);
+        if (RowIndexKernels.isFaster(count, rowCount)) {
+            RowIndexKernels.convertBitmap(bitmap, rowCount, rows);
             return;
         }
         int[] output = rows;
@@ -148,18 +139,6 @@ public final class RowSelection implements Selection {
                 }
             }
             position = end;
-        }
-    }
-
-    private static void compressRowIndexes(long[] words, int rowCount, int[] output) {
-        int position = 0;
-        for (int row = 0; row < rowCount; row += INTS.length()) {
-            long bits = words[row >>> 6] >>> row & (1L << INTS.length()) - 1;
-            IntVector.broadcast(INTS, row)
-                    .addIndex(1)
-                    .compress(VectorMask.fromLong(INTS, bits))
-                    .intoArray(output, position);
-            position += Long.bitCount(bits);
         }
     }
 

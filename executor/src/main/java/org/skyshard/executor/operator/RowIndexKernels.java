@@ -1,0 +1,53 @@
+package org.skyshard.executor.operator;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/** SIMD loops that list the set bits of a bitmap. They store whole vectors, so the output needs one vector to spare. */
+final class RowIndexKernels {
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    static final int LANE_COUNT = INTS.length();
+
+    private static final int MINIMUM_ROW_COUNT = 256;
+    /** For each byte, the indexes of its set bits. Used where the processor has no compress instruction. */
+    private static final int[] BIT_INDEXES = createBitIndexes();
+
+    private RowIndexKernels() {}
+
+    /** Returns true if these loops beat a scalar loop over the set bits, whose time is proportional to their count. */
+    static boolean isFaster(int selectedCount, int rowCount) {
+        return LANE_COUNT >= Byte.SIZE
+                && rowCount >= MINIMUM_ROW_COUNT
+                && 3L * LANE_COUNT * selectedCount > 4L * rowCount;
+    }
+
+    static void convertBitmap(long[] words, int rowCount, int[] output) {
+        int position = 0;
+        for (int row = 0; row < rowCount; row += LANE_COUNT) {
+            long bits = words[row >>> 6] >>> row & -1L >>> -LANE_COUNT;
+            if (LANE_COUNT == Byte.SIZE) {
+                IntVector.fromArray(INTS, BIT_INDEXES, (int) bits * Byte.SIZE)
+                        .add(row)
+                        .intoArray(output, position);
+            } else {
+                IntVector.broadcast(INTS, row)
+                        .addIndex(1)
+                        .compress(VectorMask.fromLong(INTS, bits))
+                        .intoArray(output, position);
+            }
+            position += Long.bitCount(bits);
+        }
+    }
+
+    private static int[] createBitIndexes() {
+        int[] indexes = new int[Byte.SIZE << Byte.SIZE];
+        for (int value = 0; value < 1 << Byte.SIZE; value++) {
+            int position = value * Byte.SIZE;
+            for (int bits = value; bits != 0; bits &= bits - 1) {
+                indexes[position++] = Integer.numberOfTrailingZeros(bits);
+            }
+        }
+        return indexes;
+    }
+}
