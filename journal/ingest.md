@@ -65,8 +65,18 @@ Parquet input goes through Hardwood, which needs no Hadoop classes; no other Par
 | FastCSV joins two rows after a bare carriage return inside quotes, in a file with LF line ends. | Not fixed; the field count check rejects the file. |
 | A 558 MB CSV file used one core in all three passes: 2.9, 1.9 and 4.7 s. | The first pass records splits, and the other two took 0.4 and 1.1 s. That run was on a busier machine, where the first took 5.3 s. |
 
-A numeric column with one malformed value becomes VARCHAR instead of failing, because catalogs do have identifier columns such
-as 123, 124A. Positions and declared types do fail. Dates that do not start with the year stay text.
+At first a numeric column with one malformed value became VARCHAR, because catalogs do have identifier columns such as 123,
+124A. That was wrong: the load succeeded, and the column then sorted as text. Turning the value into NULL would lose data, and
+failing on every mixture would refuse those identifiers. A majority now decides: half for fractions and dates, and 90% for
+integers. The error is deferred until the manifest's types are known, so declaring VARCHAR overrides it. A quoted value counts as
+deliberate text, so a file that quotes every field still needs declared types to catch a malformed number.
+
+Astropy's Parquet files mark masked rows in a separate `x.mask` column and leave arbitrary values in `x`. Those values loaded
+as data until one table was written by astropy in every format and the loaded rows were compared.
+
+An uploaded VOTable was parsed twice, first only to count its rows. One pass cut a million-row TABLEDATA upload (110 MB) from
+5.2-6.2 s to 2.4-3.0 s (load average 95; not alternated). The rest is XML and decimal parsing. Before that change, the same rows
+took 1.0-1.2 s as BINARY2, 0.3 s as FITS, 0.5 s as Parquet and 1.6 s as CSV.
 
 ## A real catalog
 The 125,982 Hipparcos and Tycho stars of KStars were loaded into 261 chunks as CSV, TSV with negative ra, ECSV, gzipped FITS,

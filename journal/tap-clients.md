@@ -10,9 +10,12 @@ cluster then found these, each of which is now a test.
 | astroquery's `load_table` asks for `/tables?tables=NAME` and takes the first table, which would silently be the wrong one. | | Honor the parameter. |
 | astroquery shows error text without unescaping it. | | Escape only what element content requires. |
 | taplint counts it as an error if a service has uploads but not HTTP uploads, and the server must not fetch users' URLs. | Declare no uploads, which hides them from clients that read the capabilities; declare a method that always fails; accept a safe subset. | Accept the URLs of the caller's own job results, read from the result store. It also lets jobs be chained. |
-| taplint 3.4.7 reports a failure for the absent table `ivoa.obsplan`. | Publish an empty table; skip the stage. | Skip the stage: an empty table would claim an observing plan that does not exist. |
+| taplint 3.4.7 reports a failure for the absent table `ivoa.obsplan`, before it looks at the declared data models. | Publish an empty table; skip the stage. | Skip the stage: an empty table would claim an observing plan that does not exist. |
 | taplint 3.4.7 rejects ADQL 2.1's feature key for COALESCE. | | COALESCE works, and only the language description names it. |
 | Our parser accepts `size` unquoted, but ADQL reserves it. | | Names are quoted if SQL-92, ADQL or our parser reserves them. |
+
+TOPCAT 4.8.7's TAP window was driven once under Xvfb, and is not in the test suite. It listed the tables and columns, and ran a
+synchronous cone search and an asynchronous join with an uploaded table.
 
 ## Text and decimals
 

@@ -12,14 +12,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.Concurrency;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
@@ -28,6 +31,7 @@ final class ParquetFormat implements TableFormat {
     private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
+    private static final ColumnSchema MASK_COLUMN = new ColumnSchema("mask", DataType.BOOLEAN);
 
     private static final int DECODER_KIBIBYTES =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
@@ -44,7 +48,12 @@ final class ParquetFormat implements TableFormat {
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
-            List<ParquetColumn> columns = ParquetColumn.describeAll(reader.getFileSchema());
+            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            Map<Integer, Integer> masks = AstropyMasks.findMasks(reader, fileColumns);
+            List<ParquetColumn> columns = IntStream.range(0, fileColumns.size())
+                    .filter(index -> !masks.containsValue(index))
+                    .mapToObj(fileColumns::get)
+                    .toList();
             Set<Integer> untypedColumns = new TreeSet<>();
             IntStream.range(0, columns.size())
                     .filter(index -> columns.get(index).isUntyped())
@@ -83,9 +92,10 @@ final class ParquetFormat implements TableFormat {
             String[] paths = Arrays.stream(indexes)
                     .mapToObj(index -> fileColumns.get(index).getPath())
                     .toArray(String[]::new);
+            Map<Integer, Integer> masks = AstropyMasks.findMasks(reader, fileColumns);
             // A projection would take a dot in a column's name for a struct, so such a column is read with all the
             // others.
-            boolean isProjected = Arrays.stream(paths).noneMatch(path -> path.contains("."));
+            boolean isProjected = masks.isEmpty() && Arrays.stream(paths).noneMatch(path -> path.contains("."));
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
@@ -98,8 +108,16 @@ final class ParquetFormat implements TableFormat {
                         ColumnReader values = isProjected
                                 ? readers.getColumnReader(paths[column])
                                 : readers.getColumnReader(indexes[column]);
-                        vectors.add(
-                                fileColumns.get(indexes[column]).convert(values, file, columns.get(column), firstRow));
+                        ColumnVector vector =
+                                fileColumns.get(indexes[column]).convert(values, file, columns.get(column), firstRow);
+                        Integer mask = masks.get(indexes[column]);
+                        if (mask != null) {
+                            ColumnVector flags = fileColumns
+                                    .get(mask)
+                                    .convert(readers.getColumnReader(mask), file, MASK_COLUMN, firstRow);
+                            vector = AstropyMasks.applyMask(vector, (BooleanColumn) flags, readers.getRecordCount());
+                        }
+                        vectors.add(vector);
                     }
                     consumer.accept(new Batch(readers.getRecordCount(), vectors));
                 }

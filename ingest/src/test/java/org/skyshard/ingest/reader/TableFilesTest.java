@@ -64,6 +64,18 @@ class TableFilesTest {
     }
 
     @Test
+    void appliesMaskColumnsOnlyInAstropyFiles() throws SQLException {
+        String query =
+                "SELECT * FROM (VALUES (1, true, 'a', false), (2, false, 'b', true)) t(n, \"n.mask\", s, \"s.mask\")";
+        Path path = writeParquet(query, "KV_METADATA {table_meta_yaml: 'datatype: []'}");
+        assertThat(getRows(TableFiles.readTable(path, "t", Long.MAX_VALUE)))
+                .containsExactly(Arrays.asList(null, "a"), Arrays.asList(2, null));
+        assertThat(getRows(TableFiles.readTable(writeParquet(query, "COMPRESSION snappy"), "t", Long.MAX_VALUE))
+                        .getFirst())
+                .containsExactly(1, true, "a", false);
+    }
+
+    @Test
     void parquetSplitsHoldEveryRowOnce() throws SQLException {
         TableFile file = new TableFile(
                 writeParquet(
