@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -32,6 +33,7 @@ public final class QueryRunner {
     private static final int MAXIMUM_REQUEUE_COUNT = 4;
 
     private static final int MAXIMUM_LOST_RESULT_COUNT = 20;
+    private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
 
     private final NodeRuntime runtime;
     private final NodeHealth health;
@@ -75,6 +77,20 @@ public final class QueryRunner {
                 settings.getDuration("query.progress_timeout", defaults.progressTimeout()),
                 settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
                 settings.getDuration("query.hedge_delay", defaults.hedgeDelay()));
+    }
+
+    /** A large cluster takes longer to restart, and its scans have more work to lose. */
+    private SchedulerSettings getScanSettings(PreparedQuery query) {
+        int workerCount = query.getManifestHash().isEmpty()
+                ? 0
+                : query.getPinnedRelease().getPlacement().getWorkerIds().size();
+        Duration defaultGrace =
+                Comparators.max(settings.unavailableGrace(), SCAN_GRACE_PER_WORKER.multipliedBy(workerCount));
+        return new SchedulerSettings(
+                settings.heartbeatTimeout(),
+                settings.progressTimeout(),
+                runtime.getConfiguration().settings().getDuration("query.unavailable_grace", defaultGrace),
+                settings.hedgeDelay());
     }
 
     /**
@@ -174,7 +190,8 @@ public final class QueryRunner {
                     stageChunks,
                     new PlacedReplicas(query),
                     interactive);
-            QueryExecution execution = new QueryExecution(specification, settings, environment, snapshot);
+            QueryExecution execution = new QueryExecution(
+                    specification, interactive ? settings : getScanSettings(query), environment, snapshot);
             try {
                 for (int lostResultCount = 0; ; lostResultCount++) {
                     processEvents(execution, environment, interactive);
@@ -203,7 +220,8 @@ public final class QueryRunner {
                 throws InterruptedException {
             long tickNanos = interactive ? INTERACTIVE_TICK_NANOS : SCAN_TICK_NANOS;
             runStep(interactive, execution::advance);
-            long tickDeadline = System.nanoTime() + tickNanos;
+            long startNanos = System.nanoTime();
+            long tickDeadline = startNanos + tickNanos;
             while (!execution.isComplete()) {
                 Notification notification = environment.pollNotification(tickDeadline - System.nanoTime());
                 if (notification != null) {
@@ -215,7 +233,9 @@ public final class QueryRunner {
                         execution.advance();
                         observer.handleProgress(execution);
                     });
-                    tickDeadline = System.nanoTime() + tickNanos;
+                    // Thousands of lookups can be waiting for workers that are down.
+                    long nanos = System.nanoTime();
+                    tickDeadline = nanos + Math.clamp((nanos - startNanos) / 10, tickNanos, SCAN_TICK_NANOS);
                 }
             }
         }

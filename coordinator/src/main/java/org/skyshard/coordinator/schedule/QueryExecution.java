@@ -97,8 +97,11 @@ public final class QueryExecution {
                 }
             }
         }
-        revokePartials(partial -> !partial.getHolderId().isEmpty()
-                && environment.isLost(partial.getHolderId(), partial.getHolderIncarnation()));
+        Predicate<Partial> isHolderLost = partial -> !partial.getHolderId().isEmpty()
+                && environment.isLost(partial.getHolderId(), partial.getHolderIncarnation());
+        if (stages.stream().anyMatch(stage -> isNeeded(stage) && stage.hasLostHolder(isHolderLost))) {
+            revokePartials(isHolderLost);
+        }
         startTasks();
     }
 

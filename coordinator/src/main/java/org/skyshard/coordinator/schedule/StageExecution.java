@@ -2,8 +2,10 @@ package org.skyshard.coordinator.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -30,7 +32,12 @@ final class StageExecution {
     long blockedNanos;
     boolean exclusionsRetried;
     private final ChunkLedger<Partial> ledger;
+    /** One accepted partial for each process that holds any, so that a check for losses need not visit them all. */
+    private final Map<Holder, Partial> partialsByHolder = new HashMap<>();
+
     private long rowCount;
+
+    private record Holder(String id, long incarnation) {}
 
     StageExecution(int id, Stage stage, RoaringBitmap plannedUnits) {
         this.id = id;
@@ -49,17 +56,27 @@ final class StageExecution {
     boolean accept(RoaringBitmap units, Partial partial) {
         boolean accepted = ledger.accept(units, partial);
         if (accepted) {
-            rowCount += partial.getRowCount();
+            recordPartial(partial);
         }
         return accepted;
+    }
+
+    private void recordPartial(Partial partial) {
+        rowCount += partial.getRowCount();
+        partialsByHolder.putIfAbsent(new Holder(partial.getHolderId(), partial.getHolderIncarnation()), partial);
+    }
+
+    /** The predicate must depend only on a partial's holder. */
+    boolean hasLostHolder(Predicate<Partial> isHolderLost) {
+        return partialsByHolder.values().stream().anyMatch(isHolderLost);
     }
 
     RoaringBitmap revoke(Predicate<Partial> isLost) {
         RoaringBitmap units = ledger.revoke(isLost);
         if (!units.isEmpty()) {
-            rowCount = ledger.getPartials().stream()
-                    .mapToLong(Partial::getRowCount)
-                    .sum();
+            rowCount = 0;
+            partialsByHolder.clear();
+            ledger.getPartials().forEach(this::recordPartial);
             needsAssignment = true;
         }
         return units;

@@ -22,6 +22,7 @@ final class TaskRequests {
     private final QuerySpecification query;
     private final StageExecution stage;
     private final ByteString encodedStage;
+    private final int taskCount;
     private final long inlineByteLimit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
 
@@ -29,6 +30,7 @@ final class TaskRequests {
         this.query = query;
         this.stage = stage;
         this.encodedStage = stage.stage.toByteString();
+        this.taskCount = taskCount;
         this.inlineByteLimit = Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, INLINE_BYTES_PER_ROUND / Math.max(1, taskCount));
     }
 
@@ -41,6 +43,7 @@ final class TaskRequests {
                 .setStage(encodedStage)
                 .setUnits(UnitSets.encode(units))
                 .setInteractive(query.interactive())
+                .setStageTaskCount(taskCount)
                 .setInlineByteLimit(inlineByteLimit);
         for (StageExecution input : stage.inputs) {
             boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER;

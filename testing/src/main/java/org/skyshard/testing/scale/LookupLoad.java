@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,6 +22,10 @@ import org.skyshard.storage.IdKeys;
 
 /** Open-loop lookups through TAP: four by ID for each cone. Latency counts from the scheduled start. */
 final class LookupLoad implements AutoCloseable {
+    /** Bounds this JVM's sockets while lookups wait for workers that are down. */
+    private static final int MAXIMUM_CONNECTION_COUNT = 2000;
+
+    private final Semaphore connections = new Semaphore(MAXIMUM_CONNECTION_COUNT);
     private final List<TapClient> clients;
     private final WorkerFleet fleet;
     private final Queue<Double> latencyMillis = new ConcurrentLinkedQueue<>();
@@ -51,6 +56,7 @@ final class LookupLoad implements AutoCloseable {
 
     private void runLookup(TapClient client, long scheduledNanos) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
+        connections.acquireUninterruptibly();
         try {
             boolean correct = random.nextInt(5) == 0
                     ? searchCone(client, random.nextDouble(360), random.nextDouble(-80, 80))
@@ -59,6 +65,8 @@ final class LookupLoad implements AutoCloseable {
             latencyMillis.add((System.nanoTime() - scheduledNanos) / 1e6);
         } catch (SkyshardException e) {
             failures.add(e.getCode() + ": " + e.getMessage());
+        } finally {
+            connections.release();
         }
     }
 

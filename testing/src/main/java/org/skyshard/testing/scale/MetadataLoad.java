@@ -2,6 +2,7 @@ package org.skyshard.testing.scale;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -31,7 +32,6 @@ import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.sky.Healpix;
@@ -89,7 +89,7 @@ public final class MetadataLoad implements Callable<Integer> {
     @Option(
             names = "--downtime-seconds",
             description = "The time between the last stop and the first restart of a worker.")
-    private int downtimeSeconds = 3;
+    private int downtimeSeconds = 20;
 
     @Option(names = "--jvm-option", description = "An option for the JVM of each node.")
     private List<String> jvmOptions = new ArrayList<>();
@@ -174,7 +174,7 @@ public final class MetadataLoad implements Callable<Integer> {
                         () -> observer.getMembership().getWorkers().size() == workerCount, Duration.ofMinutes(1)),
                 "fewer than %s workers are registered",
                 workerCount);
-        System.out.println("started " + workerCount + " workers in " + stopwatch);
+        System.out.println("registered " + workerCount + " workers in " + stopwatch);
         stopwatch.reset().start();
         ReleaseManifest manifest = SyntheticRelease.publishRelease(observer.getReleaseCatalog(), chunkCount);
         System.out.println("published " + manifest.getChunkCount() + " chunks with a manifest of "
@@ -250,6 +250,11 @@ public final class MetadataLoad implements Callable<Integer> {
         List<Integer> indexes = IntStream.range(0, scanCount).boxed().toList();
         List<String> jobIds = Concurrency.mapInParallel(
                 indexes, index -> clients.get(index % clients.size()).submitJob(createScan(index)));
+        String activeJobs = clients.getFirst().getText("/tap/async?PHASE=QUEUED&PHASE=EXECUTING");
+        jobIds.forEach(id -> checkState(
+                activeJobs.contains(id) || clients.getFirst().getJob(id).isFinal(),
+                "the list of active jobs omits %s",
+                id));
         fault.run();
         return Concurrency.mapInParallel(
                         indexes, index -> verifyScan(clients.get(index % clients.size()), jobIds.get(index), index))
@@ -259,7 +264,7 @@ public final class MetadataLoad implements Callable<Integer> {
     }
 
     private boolean verifyScan(TapClient client, String jobId, int index) {
-        JobSummary job = client.waitForJob(jobId);
+        var _ = client.waitForJob(jobId);
         try {
             long[] values = client.openResult(jobId).readCsvRows().stream()
                     .mapToLong(row -> Long.parseLong(String.valueOf(row.getFirst())))
@@ -273,7 +278,7 @@ public final class MetadataLoad implements Callable<Integer> {
             }
             return correct;
         } catch (SkyshardException e) {
-            System.out.println("  " + e.getMessage() + ": " + job);
+            System.out.println("  " + Ascii.truncate(e.getMessage(), 200, "..."));
             return false;
         }
     }

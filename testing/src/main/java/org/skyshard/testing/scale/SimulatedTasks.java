@@ -28,6 +28,7 @@ import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.task.SealInterval;
 
 /**
  * The task service of one simulated worker process. A lookup is answered at once. A scan advances at a fixed rate
@@ -187,7 +188,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             boolean finished = scannedCount == chunks.length;
             if (finished
                     || (scannedCount > sealedCount
-                            && nanos - sealNanos > Math.max(2_000_000_000L, (nanos - startNanos) / 20))) {
+                            && nanos - sealNanos > SealInterval.computeNanos(request, nanos - startNanos))) {
                 Partial partial = createPartial(
                         request, output, Arrays.copyOfRange(chunks, sealedCount, scannedCount), inlineByteLimit);
                 inlineByteLimit -= partial.getHolderId().isEmpty() ? partial.getByteCount() : 0;

@@ -3,6 +3,7 @@ package org.skyshard.testing.scale;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,11 +37,10 @@ final class WorkerFleet implements AutoCloseable {
     /** The chunks of one query that workers have received, and when the last of them arrived. */
     record Dispatch(int chunkCount, long lastNanos) {}
 
-    private record Worker(RpcServer server, ZooKeeperStore metadata, NodeRegistration registration, Future<?> ticks) {}
+    private record Worker(RpcServer server, NodeRegistration registration, Future<?> ticks) {}
 
     private static final int WORKERS_PER_FAILURE_DOMAIN = 10;
 
-    private final String metadataAddresses;
     private final int workerCount;
     private final int chunkCount;
     private final double nanosPerChunk;
@@ -50,10 +50,15 @@ final class WorkerFleet implements AutoCloseable {
     private final Map<ByteString, SyntheticOutput> scanOutputs = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             4, Thread.ofPlatform().daemon().name("tick-", 0).factory());
+    /** Kept across restarts: one JVM needs most of a minute to replace 1,000 sessions under load. */
+    private final List<ZooKeeperStore> sessions;
+
     private List<Worker> workers = List.of();
 
     WorkerFleet(String metadataAddresses, int workerCount, int chunkCount, Duration passDuration) {
-        this.metadataAddresses = metadataAddresses;
+        sessions = Concurrency.mapInParallel(
+                Collections.nCopies(workerCount, metadataAddresses),
+                addresses -> new ZooKeeperStore(addresses, ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null));
         this.workerCount = workerCount;
         this.chunkCount = chunkCount;
         nanosPerChunk = (double) passDuration.toNanos() * workerCount / chunkCount;
@@ -85,22 +90,20 @@ final class WorkerFleet implements AutoCloseable {
         SimulatedTasks tasks = new SimulatedTasks(this, node, random.nextDouble(0.95, 1.05));
         List.of(tasks, files, new SimulatedChunks(tasks), new SimulatedReplicas())
                 .forEach(server::addService);
-        ZooKeeperStore metadata = new ZooKeeperStore(metadataAddresses, ZooKeeperStore.DEFAULT_SESSION_TIMEOUT, null);
+        ZooKeeperStore metadata = sessions.get(index);
         Concurrency.waitUntil(metadata::isConnected, Duration.ofMinutes(1));
         return new Worker(
                 server,
-                metadata,
                 new NodeRegistration(metadata, node),
                 timer.scheduleWithFixedDelay(tasks::advanceScans, firstTickMillis, tickMillis, TimeUnit.MILLISECONDS));
     }
 
-    /** Closes all connections without ending any task, and then ends the sessions. */
+    /** Closes all connections without ending any task, and then deregisters the workers. */
     void stopWorkers() {
         var _ = Concurrency.mapInParallel(workers, worker -> {
             worker.ticks().cancel(false);
             worker.server().close();
             worker.registration().close();
-            worker.metadata().close();
             return worker;
         });
         workers = List.of();
@@ -139,6 +142,10 @@ final class WorkerFleet implements AutoCloseable {
     public void close() {
         stopWorkers();
         timer.shutdownNow();
+        var _ = Concurrency.mapInParallel(sessions, session -> {
+            session.close();
+            return session;
+        });
     }
 
     /** Its ID index contains every key. */

@@ -1,19 +1,15 @@
 package org.skyshard.worker.convoy;
 
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.task.RunningTask;
+import org.skyshard.exchange.task.SealInterval;
 import org.skyshard.executor.Fragment;
 import org.skyshard.plan.Stage;
 
 /** One query's share of the convoys: the chunks that it still needs here. Guarded by the scheduler's lock. */
 final class ScanTask {
-    /** Sealing bounds the work that a failure repeats; sealing less often with age bounds the number of partials. */
-    private static final long MINIMUM_SEAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final int AGE_PER_SEAL_INTERVAL = 20;
     private static final long MAXIMUM_PARTIAL_BYTES = 128 << 20;
 
     final RunningTask running;
@@ -59,7 +55,7 @@ final class ScanTask {
 
     boolean isSealDue(OpenPartial partial) {
         long nanos = System.nanoTime();
-        return nanos - partial.openNanos > Math.max(MINIMUM_SEAL_NANOS, (nanos - startNanos) / AGE_PER_SEAL_INTERVAL)
+        return nanos - partial.openNanos > SealInterval.computeNanos(running.getRequest(), nanos - startNanos)
                 || partial.writer.getByteCount() > MAXIMUM_PARTIAL_BYTES
                 || stage.hasRowLimit();
     }
