@@ -61,3 +61,5 @@ SELECT v.visit_id, COUNT(d.ra) FROM visit v LEFT JOIN detection d ON v.visit_id 
 =SELECT visit_id, COUNT(*) FILTER (WHERE visit_id > 0) FROM detection WHERE visit_id < 3 GROUP BY 1
 SELECT (SELECT MAX(CAST(d.visit_id * 10000 AS SMALLINT)) FROM detection d WHERE d.visit_id = v.visit_id) FROM visit v WHERE v.visit_id < 3
 =VALUES (0), (10000), (20000)
+SELECT COUNT(*) FROM (SELECT a.ra FROM object a, visit b, detection c LIMIT 50 OFFSET 7) t
+SELECT COUNT(*) FROM (SELECT a.ra FROM visit a, visit b LIMIT 50 OFFSET 880) t

@@ -76,6 +76,9 @@ public record DistanceCondition(Position first, Position second, Scalar radius, 
         DistanceCondition common = null;
         List<Scalar> radii = new ArrayList<>();
         for (Scalar disjunct : disjuncts) {
+            if (disjunct.equals(Constant.UNKNOWN)) {
+                continue;
+            }
             DistanceCondition distance = Scalars.getConjuncts(disjunct).stream()
                     .map(term -> match(relation, term))
                     .filter(Objects::nonNull)
@@ -90,8 +93,14 @@ public record DistanceCondition(Position first, Position second, Scalar radius, 
             common = distance;
             radii.add(distance.radius());
         }
-        Scalar radius = Simplifier.simplify(new Call(Function.GREATEST, ValueType.DOUBLE, radii));
-        return common == null ? null : new DistanceCondition(common.first(), common.second(), radius, true, false);
+        return common == null
+                ? null
+                : new DistanceCondition(
+                        common.first(),
+                        common.second(),
+                        Simplifier.simplify(new Call(Function.GREATEST, ValueType.DOUBLE, radii)),
+                        true,
+                        false);
     }
 
     private boolean hasPositionsOf(DistanceCondition other) {

@@ -28,7 +28,7 @@ public final class Optimizer {
         Set<Column> required = new HashSet<>(columns);
         Relation relation = PredicatePushdown.rewrite(Determinism.inlineUnshared(root));
         relation = new JoinOrdering(estimator, options, overlapDegrees).rewrite(relation);
-        relation = ColumnPruning.prune(NullKeySplitting.rewrite(relation), required);
+        relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
         return Relations.select(addedOperators ? ColumnPruning.prune(reduced, required) : relation, columns);
     }
