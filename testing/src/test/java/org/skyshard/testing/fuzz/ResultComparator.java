@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,12 +28,19 @@ final class ResultComparator {
     private static final double TOLERANCE_PER_MAGNITUDE = 1e-12;
     private static final double MAXIMUM_ABSOLUTE_TOLERANCE = 1;
 
+    /** Stands for the finite values of a term that may be infinite. */
+    private static final double FINITE_MAGNITUDE = 1e8;
+
     private final GeneratedQuery query;
+    /** For each output, the inverse of its greatest tolerance, so that no column's rounding hides another's differences. */
+    private final double[] weights;
+
     private final List<Term> outputs;
 
     ResultComparator(GeneratedQuery query) {
         this.query = query;
         outputs = query.outputs();
+        weights = new double[outputs.size()];
     }
 
     /** Returns the first difference, if any. Values are Java objects or CSV text. */
@@ -46,6 +54,15 @@ final class ResultComparator {
         List<List<Object>> expected = referenceRows.stream()
                 .map(row -> normalizeRow(row, referenceColumns))
                 .toList();
+        Arrays.setAll(
+                weights,
+                column -> 1
+                        / expected.stream()
+                                .mapToDouble(row -> row.get(column) instanceof Double number && Double.isFinite(number)
+                                        ? getTolerance(number, outputs.get(column))
+                                        : 1e-10)
+                                .max()
+                                .orElse(1));
         int position = 0;
         for (int start = 0, end; position < actualRows.size(); start = end) {
             end = start + 1;
@@ -124,12 +141,13 @@ final class ResultComparator {
                 .toList();
     }
 
-    /** Returns the sum of the finite inexact values, or of generous tolerances for them. */
+    /** Returns the weighted sum of the finite inexact values, or of generous tolerances for them. */
     private double sumInexactValues(List<Object> row, boolean tolerances) {
         double sum = 0;
         for (int index = 0; index < outputs.size(); index++) {
             if (!outputs.get(index).exact() && row.get(index) instanceof Double number && Double.isFinite(number)) {
-                sum += tolerances ? getTolerance(number, outputs.get(index)) + 1e-7 * Math.abs(number) : number;
+                sum += weights[index]
+                        * (tolerances ? getTolerance(number, outputs.get(index)) + 1e-7 * Math.abs(number) : number);
             }
         }
         return sum;
@@ -188,7 +206,7 @@ final class ResultComparator {
     }
 
     private static double getTolerance(double value, Term term) {
-        double magnitude = Double.isFinite(term.magnitude()) ? term.magnitude() : 1000;
+        double magnitude = Double.isFinite(term.magnitude()) ? term.magnitude() : FINITE_MAGNITUDE;
         return RELATIVE_TOLERANCE * Math.abs(value)
                 + Math.min(MAXIMUM_ABSOLUTE_TOLERANCE, TOLERANCE_PER_MAGNITUDE * (magnitude + 100));
     }

@@ -1,0 +1,55 @@
+# The SQL fuzzer
+
+## Problem
+The first promise covers any SQL, and the planner has many rules that are valid only under a precondition. Written cases test
+what their author thought of. A generator has two difficulties of its own: SQL leaves some answers open (ties, LIMIT), and two
+right engines differ in the last bits of a sum or a logarithm, which `GROUP BY` or `FLOOR` can turn into any difference at all.
+
+## Keeping answers determined
+Each generated term carries a bound on its magnitude and a flag for exactness. The bound keeps integers from overflowing and
+scales the tolerance. An inexact term is never a key, and is compared only with constants of many random digits; adding such a
+constant before `FLOOR` makes it exact again. Windows that depend on row order get the relation's unique key as a tie-breaker.
+
+For the outermost ORDER BY, the obvious way is to append every column to the sort keys. That would never test a top-N with ties.
+The reference instead runs without LIMIT and returns its sort keys, and each row must match an unused row of its group of ties.
+
+The generator was first run between DuckDB and PostgreSQL, before the planner existed. In 700 queries they agreed on all that
+PostgreSQL accepts, which showed that a later disagreement would mean something.
+
+## Minimizing
+Shrinking SQL text needs a parser and produces mostly invalid queries. Here each random decision is a hash of its path in the
+tree of generator calls, and alternative 0 is the simplest. The minimizer forces one subtree after another to 0; every candidate
+is valid, and the rest of the query stays as it was.
+
+## Does it find bugs?
+The first 6,600 queries on a cluster all passed, which says as much about the fuzzer as about the engine. Four bugs were planted,
+one at a time, each against the same 3,000 queries:
+
+| planted bug | wrong answers | shortest minimized query |
+| --- | --- | --- |
+| Merging MIN and MAX keeps the last state | 76 | `SELECT MAX(ra) FROM object` |
+| Merging sums drops the infinity flags | 18 | `SELECT SUM(ratio) FROM object` |
+| A top-N rejects ties on its first key | 5 | `... ORDER BY c2, 2 LIMIT 3` |
+| The overlap serves radii up to 2.5 times its width | 2 | a self-join at twice the overlap |
+
+So a subtle fault shows in about one query of a thousand, and the 950 queries of the default run can miss it.
+
+## What was weak
+- A third of the answers were empty. Replacing such a query once brought that to about 15%.
+- Tiny tables got only broadcast and gather plans, so the planner's size thresholds became a setting.
+- On a cluster, queries hardly shared passes: 2 for each chunk visit, because the reference was the slow side. Releasing queries in
+  bursts of 20 gave 5.5.
+- The size estimate ruled out joins of large tables even on a unique key, so no join saw a slice of several batches.
+- Line coverage over 9,000 queries was 96% of the executor and 86% of the planner. It showed that nothing reached correlation below
+  a grouping or a join, or DISTINCT in a window; both were added.
+
+## What it found
+No wrong answer. It found that a median or DISTINCT aggregate was refused when one group exceeded memory. With a 100 kB budget that
+looked artificial, but the same error then ended `MEDIAN(psf_flux) ... GROUP BY band` on 100 million rows with 1 GB heaps; such
+groups now go to the external sort. It also found that a window frame must fit in memory, which remains a documented limit.
+
+The false alarms were the fuzzer's own or matters of dialect:
+- Greedy matching paired a row with a near-equal one. The text of the double 95070890 is also the text of the REAL 95070888.
+- `ROLLUP (x, CAST(x AS DOUBLE))` on a DOUBLE column has two keys in DuckDB, and one in PostgreSQL and Skyshard. It is no longer generated.
+- DuckDB 2.0.0 raised a few internal errors, and occasionally gives another answer with its optimizer off. A disagreement is therefore
+  checked against that second answer before it counts.
