@@ -14,6 +14,7 @@ import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.security.NodeCredentials;
@@ -26,6 +27,11 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedZooKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
     private static final int TICK_MILLIS = 250;
+
+    static {
+        // System.exit would run the shutdown hook, which waits for the very thread that has failed.
+        ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
+    }
 
     private final CompletableFuture<Peer> startedPeer = new CompletableFuture<>();
     private final DatadirCleanupManager cleanup;

@@ -60,6 +60,7 @@ final class ErrorChecker {
     static boolean blocksRequest(Fault fault, Request request) {
         return fault.causesOutage()
                 || (fault.kind() != Fault.Kind.FLIPPED_BYTES
+                        && fault.kind() != Fault.Kind.FULL_DISK
                         && fault.nodeIds().contains("coordinator-" + request.coordinatorIndex()));
     }
 

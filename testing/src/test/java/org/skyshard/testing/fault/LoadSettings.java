@@ -21,6 +21,9 @@ final class LoadSettings {
     @Option(names = "--scan-clients", description = "Clients of synchronous scans, and as many of jobs.")
     int scanClientCount = 2;
 
+    @Option(names = "--release-seconds", description = "The longest pause between two releases.")
+    int releaseSeconds = 15;
+
     @Option(names = "--load-files", description = "Load every second release from files, which all nodes must see.")
     boolean loadsFiles;
 

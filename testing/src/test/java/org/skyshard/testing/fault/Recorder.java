@@ -130,7 +130,9 @@ final class Recorder {
 
     private void cycleReleases(Random random) {
         boolean succeeded = cycler.replaceRelease();
-        Concurrency.waitUntil(() -> stopped, succeeded ? Duration.ofSeconds(random.nextInt(15)) : Duration.ofDays(1));
+        Concurrency.waitUntil(
+                () -> stopped,
+                succeeded ? Duration.ofSeconds(random.nextInt(settings.releaseSeconds)) : Duration.ofDays(1));
     }
 
     /** Open loop, with Poisson arrivals and a skewed choice of queries. */
