@@ -110,3 +110,4 @@ SELECT ra - 1 AS offset FROM object WHERE offset > 5 ORDER BY offset, ra OFFSET 
 SELECT visit_id FROM visit ORDER BY visit_id DESC FETCH FIRST ROW ONLY
 SELECT v.band FROM visit v UNION SELECT d.band FROM detection d ORDER BY v.band
 WITH RECURSIVE t (n) AS (SELECT 1), u AS (SELECT n + 1 FROM t) SELECT * FROM u
+SELECT FLOOR(flags / 2) / 2, CEILING(tract) / 4, ROUND(flags) / 2, SIGN(dec) / 2, SIGN(flux) * radius, 'sign ' || SIGN(dec) FROM object

@@ -87,3 +87,5 @@ SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON CONTAINS(POINT(o.ra
 =SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON o.dec >= 0 AND (o.ra - v.ra + 360) % 360 <= 20
 SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON CONTAINS(POINT(o.ra, o.dec), POLYGON(v.ra, 0, v.ra + 1, 0, v.ra + 1, 5, v.ra, 5)) = 1 WHERE o.dec < 4
 =SELECT v.visit_id, o.object_id FROM visit v JOIN object o ON o.dec BETWEEN 0 AND 4 AND (o.ra - v.ra + 360) % 360 <= 1
+SELECT COUNT(*), CAST('1 2' AS POINT) FROM object WHERE CONTAINS(POINT(ra, dec), CAST('45 0 5' AS CIRCLE)) = 1
+=SELECT COUNT(*), '1.0 2.0' FROM object WHERE distance(ra, dec, 45, 0) <= 5

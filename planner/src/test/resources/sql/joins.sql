@@ -63,3 +63,4 @@ SELECT (SELECT MAX(CAST(d.visit_id * 10000 AS SMALLINT)) FROM detection d WHERE 
 =VALUES (0), (10000), (20000)
 SELECT COUNT(*) FROM (SELECT a.ra FROM object a, visit b, detection c LIMIT 50 OFFSET 7) t
 SELECT COUNT(*) FROM (SELECT a.ra FROM visit a, visit b LIMIT 50 OFFSET 880) t
+SELECT * FROM detection JOIN visit USING (band, visit_id) FULL JOIN (SELECT flags AS visit_id, class FROM object WHERE ra < 1) o USING (visit_id)

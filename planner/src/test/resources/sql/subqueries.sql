@@ -72,3 +72,4 @@ SELECT COUNT(*) FROM object WHERE (SELECT MAX(flags) FROM object) IN (SELECT tra
 SELECT d.detection_id, (SELECT COUNT(*) FROM detection e WHERE e.object_id = d.object_id AND e.mjd < d.mjd) FROM detection d
 SELECT object_id, (flags, tract) NOT IN (SELECT flags, tract FROM object WHERE ra < 40 AND flux > 150) FROM object
 =SELECT object_id, (SELECT CASE WHEN BOOL_OR(b.tract = a.tract) THEN FALSE WHEN COUNT(*) = COUNT(b.tract + a.tract) THEN TRUE END FROM object b WHERE b.ra < 40 AND b.flux > 150 AND b.flags = a.flags) FROM object a
+SELECT object_id FROM object o WHERE NOT EXISTS (SELECT 1 FROM detection a, detection b WHERE a.object_id = o.object_id AND o.object_id = b.object_id AND a.band = b.band AND a.mjd < b.mjd)

@@ -87,6 +87,7 @@ class PlanShapeTest implements PlanningContext {
             C | interval index | SELECT a.mjd FROM detection a JOIN detection b USING (object_id) WHERE ABS(a.mjd - b.mjd) < 1
             C C S | PartialLimit 5 | SELECT TOP 5 a.ra, b.mjd FROM object a, detection b
             C S | Filter | SELECT ra FROM object QUALIFY RANK() OVER (ORDER BY flux) <= 3
+            C | ParentKeyJoin INNER | SELECT ra FROM object o WHERE EXISTS (SELECT 1 FROM detection a, detection b WHERE a.object_id = o.object_id AND b.object_id = o.object_id AND a.band < b.band)
             Ch Ch P | CellExpand | SELECT a.ra FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1
             Ch P | Aggregate FINAL | SELECT detection_id, COUNT(*) FROM detection GROUP BY 1
             C S Cr P | sampled by stage 1 | SELECT ra FROM object ORDER BY flux

@@ -50,6 +50,8 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE ra = 'north' | 'north' is not a valid DOUBLE
             SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
             SELECT 1e999 | outside the range of DOUBLE
+            SELECT AREA(BOX(180, 0, 200, 20)) | BOX has a side of 200.0 degrees
+            SELECT AREA(REGION('UNION (CIRCLE 1 2 3)')) | a constant with one POSITION, CIRCLE, BOX or POLYGON
             SELECT CAST(1 AS MONEY) | unknown type MONEY
             SELECT 1_000 | line 1, column 9: syntax error: unexpected "_000"
             SELECT 2 ^ 3 | use POWER or BIT_XOR

@@ -151,6 +151,7 @@ final class FromBinder {
     private static BoundQuery bindUsing(SqlJoin join, JoinType type, BoundQuery left, BoundQuery right, Scope scope) {
         List<Field> fields = new ArrayList<>();
         Set<Column> merged = new HashSet<>();
+        Map<Column, Field> commonFields = new HashMap<>();
         List<Scalar> conditions = new ArrayList<>();
         Map<Column, Scalar> assignments = new LinkedHashMap<>();
         for (SqlIdentifier name : getCommonNames(join, left, right)) {
@@ -173,9 +174,13 @@ final class FromBinder {
                         field.column(),
                         new Call(Function.COALESCE, pair.getFirst().type(), pair));
             }
-            fields.add(field.withQualifier(List.of()));
+            commonFields.put(leftField.column(), field.withQualifier(List.of()));
         }
         for (Field field : scope.fields) {
+            Field common = field.qualifiedOnly() ? null : commonFields.remove(field.column());
+            if (common != null) {
+                fields.add(common);
+            }
             fields.add(
                     merged.contains(field.column())
                             ? new Field(field.qualifier(), field.schema(), field.column(), field.geometry(), true)

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -27,6 +28,7 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -36,10 +38,11 @@ final class GeometryBinder {
     private static final Set<String> CONSTRUCTORS = Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION");
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
+    private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON");
     private static final Set<String> EQUATORIAL_FRAMES = Set.of("ICRS", "FK5", "J2000");
 
     private static final Pattern REGION_PATTERN =
-            Pattern.compile("(?is)(POSITION|CIRCLE|BOX|POLYGON)\\s+((?:[a-z]\\w*\\s+){0,3})([-+.\\d].*)");
+            Pattern.compile("(?is)(POSITION|POINT|CIRCLE|BOX|POLYGON)\\s+((?:[a-z]\\w*\\s+){0,3})([-+.\\d].*)");
 
     private final ExpressionBinder expressions;
 
@@ -95,6 +98,13 @@ final class GeometryBinder {
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
             return field == null ? expressions.findAliasedGeometry(identifier) : field.geometry();
+        }
+        if (node.getKind() == SqlKind.CAST
+                && ((SqlCall) node).operand(1) instanceof SqlDataTypeSpec type
+                && CAST_TARGETS.contains(type.getTypeName().toString().toUpperCase(Locale.ROOT))) {
+            Scalar text = Coercions.requireType(
+                    "CAST to a geometry", expressions.bind(((SqlCall) node).operand(0)), ValueType.VARCHAR);
+            return parseRegion(Scalars.apply(Function.CONCAT, Constant.of(type.getTypeName() + " "), text));
         }
         if (node instanceof SqlCase conditional) {
             return findConditionalGeometry(conditional);
@@ -251,6 +261,13 @@ final class GeometryBinder {
                 throw new InvalidCallException(name + " has declination " + dec + ", which is outside [-90, 90]");
             }
         }
+        for (Scalar side : name.equals("BOX") ? numbers.subList(2, 4) : List.<Scalar>of()) {
+            double degrees = Constant.getNumber(Simplifier.simplify(side));
+            if (Math.abs(degrees) >= 180) {
+                throw new InvalidCallException("BOX has a side of " + degrees
+                        + " degrees, which must be below 180; use BETWEEN for a coordinate range");
+            }
+        }
         return name.equals("BOX")
                 ? Geometry.createBox(frame, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3))
                 : name.equals("POLYGON")
@@ -264,7 +281,7 @@ final class GeometryBinder {
                 Simplifier.simplify(value) instanceof Constant(var _, String text) ? text.strip() : "");
         if (!matcher.matches()) {
             throw new InvalidCallException(
-                    "REGION needs a constant string with one POSITION, CIRCLE, BOX or POLYGON, such as 'CIRCLE ICRS 10 20 0.5'");
+                    "the text of a geometry must be a constant with one POSITION, CIRCLE, BOX or POLYGON, such as 'CIRCLE ICRS 10 20 0.5'");
         }
         List<Scalar> numbers = Arrays.stream(matcher.group(3).split("\\s+"))
                 .map(number -> Coercions.convertLiteral(Constant.of(number), ValueType.DOUBLE))

@@ -84,8 +84,11 @@ final class OperatorBinder {
             case CASE -> bindCase((SqlCase) call);
             case CAST -> {
                 Coercions.checkArgumentCount("CAST", call.operandCount() - 1, 1, 1);
-                yield Literals.bindCast(
-                        expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
+                Geometry geometry = expressions.findGeometry(call);
+                yield geometry != null
+                        ? geometry.formatText()
+                        : Literals.bindCast(
+                                expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
             }
             case TRIM -> bindTrim(call);
             case LITERAL_CHAIN ->

@@ -47,7 +47,11 @@ final class ScalarFunctions {
         defineOnDoubles("GALACTIC_LATITUDE GALACTIC_B", Function.GALACTIC_LATITUDE, 2);
         define("PI", 0, 0, (_, _) -> Constant.of(Math.PI));
         define("ABS", 1, 1, (name, arguments) -> bindArithmetic(name, Function.ABS, arguments));
-        define("SIGN", 1, 1, (name, arguments) -> bindArithmetic(name, Function.SIGN, arguments));
+        define(
+                "SIGN",
+                1,
+                1,
+                (name, arguments) -> Scalars.cast(bindArithmetic(name, Function.SIGN, arguments), ValueType.BIGINT));
         define("MOD", 2, 2, (name, arguments) -> bindArithmetic(name, Function.MOD, arguments));
         define("FLOOR", 1, 1, (name, arguments) -> bindRounding(name, Function.FLOOR, arguments));
         define("CEILING CEIL", 1, 1, (name, arguments) -> bindRounding(name, Function.CEILING, arguments));
@@ -164,7 +168,10 @@ final class ScalarFunctions {
     private static Scalar bindRounding(String name, Function function, List<Scalar> arguments) {
         Scalar value = Coercions.toArithmetic(name, arguments.subList(0, 1)).getFirst();
         if (arguments.size() == 1 && Types.isInteger(value.type())) {
-            return value;
+            // As in ADQL, FLOOR and CEILING give a DOUBLE, so that dividing their result does not truncate.
+            boolean widens =
+                    (function == Function.FLOOR || function == Function.CEILING) && value.type() != ValueType.DECIMAL;
+            return widens ? Scalars.cast(value, ValueType.DOUBLE) : value;
         }
         if (function == Function.FLOOR || function == Function.CEILING) {
             return Scalars.apply(function, value);

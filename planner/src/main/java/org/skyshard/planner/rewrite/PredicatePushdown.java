@@ -2,9 +2,11 @@ package org.skyshard.planner.rewrite;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
@@ -125,7 +127,27 @@ final class PredicatePushdown {
                 }
             }
         }
+        inferred.addAll(inferEqualities(input, condition));
         return inferred;
+    }
+
+    /** From {@code a = x AND b = x}, where only x is outside the input, infers {@code a = b}, which may be a join key. */
+    private static List<Scalar> inferEqualities(Relation input, List<Scalar> condition) {
+        List<Scalar> equalities = new ArrayList<>();
+        Map<Scalar, Scalar> firstOperands = new HashMap<>();
+        List<Column> columns = input.getColumns();
+        for (Scalar conjunct : condition) {
+            Call equality = Scalars.matchCall(conjunct, Function.EQUAL);
+            for (int index = 0; equality != null && index < 2; index++) {
+                if (equality.getArgument(index) instanceof Column column && columns.contains(column)) {
+                    Scalar first = firstOperands.putIfAbsent(equality.getArgument(1 - index), column);
+                    if (first != null && first != column) {
+                        equalities.add(Scalars.createPredicate(Function.EQUAL, first, column));
+                    }
+                }
+            }
+        }
+        return equalities;
     }
 
     /** Removes and returns the conjuncts that reference only the columns and cannot fail. */

@@ -48,6 +48,14 @@ public final class Simplifier {
                         ? new Call(function, call.type(), call.arguments().reversed())
                         : call;
             case CASE -> simplifyCase(call);
+            case CAST -> {
+                // SIGN is an integer, and usually an operand of floating-point arithmetic again.
+                Call inner = Scalars.matchCall(call.getArgument(0), Function.CAST);
+                Call sign = inner == null || inner.type() != ValueType.BIGINT
+                        ? null
+                        : Scalars.matchCall(inner.getArgument(0), Function.SIGN);
+                yield sign != null && sign.type() == call.type() ? sign : call;
+            }
             default -> call;
         };
     }
