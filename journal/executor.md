@@ -75,7 +75,7 @@ Changes made later, each against the version before it:
 | `FLOOR(x * c)` and `FLOOR(x / c)` in one pass | -3% |
 
 ## Generated code
-Not built. A hand-fused `FLOOR(CAST(x) / c)` takes 0.17 ns against 0.36 for three passes, and 0.27-0.31 for three passes in
+Not built. A fused `FLOOR(CAST(x) / c)` takes 0.17 ns against 0.36 for three passes, and 0.27-0.31 for three passes in
 place. The mix has about 45 such avoidable passes, so generating code could gain about 5 ns, or 3%, and the one fused
 histogram kernel above took about that much. Generated loops would also each start in the bytecode interpreter.
 

@@ -59,6 +59,10 @@ Parquet, one change at a time:
 On that cluster VOTable ran at 440-620 MB/s (load 46). Parquet did not reach 500 MB/s there. The likely limit is the single
 stream from the worker, whose 256 KiB blocks each cross several threads; it has not been measured on an idle machine.
 
+A later run (650 MB, load 79, three downloads of 2.0 to 2.7 s) read the coordinator's scheduler statistics. The encoder used
+0.80-0.85 s of CPU, which bounds a download at about 780 MB/s, and waited 0.56-0.87 s for a core. The reading and writing
+threads together used 0.82-0.92 s and waited 1.2-1.7 s. So waiting for a core cost as much as the work, and nothing was changed.
+
 ## Stalled downloads
 
 100 clients that requested a 160 MB Parquet result and never read it ran a coordinator with a 1 GB heap out of memory, and a

@@ -30,7 +30,7 @@ relations are materialized once. All others are evaluated again, which lets them
 | `GROUP BY object_id` | 340-520 |
 | `GROUP BY object_id, ra, dec, object_class` | 1,180-2,650 |
 | The same, with the three dependent keys rewritten to `MIN` (a later run) | 340-570 |
-| Written by hand to aggregate before the join | 370-490 |
+| Rewritten in SQL to aggregate before the join | 370-490 |
 
 Aggregating before the join was no faster than the `MIN` rewrite and has more preconditions, so it was not built.
 

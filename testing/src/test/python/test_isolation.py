@@ -27,6 +27,19 @@ class IsolationTest(unittest.TestCase):
             self.assertEqual(pyvo.dal.TAPService(tap_url, session=other).get_job_list(), [])
             self.assertEqual(pyvo.dal.AsyncTAPJob(job_url, session=owner).fetch_result()["id"].tolist(), [1, 2])
 
+    def test_download_resumes_on_another_coordinator(self):
+        owner = requests.Session()
+        owner.headers["Authorization"] = "Bearer " + os.environ["FIRST_TOKEN"]
+        job = pyvo.dal.TAPService(TAP_URL, session=owner).submit_job(QUERY).run().wait()
+        for result_format in ("votable", "csv", "fits", "parquet"):
+            path = f"/async/{job.job_id}/results/result?FORMAT={result_format}"
+            whole = owner.get(TAP_URL + path)
+            offset = len(whole.content) // 2
+            rest = owner.get(os.environ["SECOND_URL"] + "/tap" + path,
+                             headers={"Range": f"bytes={offset}-", "If-Range": whole.headers["ETag"]})
+            self.assertEqual((rest.status_code, rest.content), (206, whole.content[offset:]))
+        job.delete()
+
 
 if __name__ == "__main__":
     unittest.main()

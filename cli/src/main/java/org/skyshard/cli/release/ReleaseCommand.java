@@ -162,6 +162,9 @@ public final class ReleaseCommand {
         try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             System.out.println("Dropped " + name
                     + (client.dropRelease(name) ? "." : "; its files are deleted when its running queries end."));
+            if (client.listReleases().stream().noneMatch(release -> release.current())) {
+                System.out.println("No release is current, so unqualified table names fail until one is published.");
+            }
         }
     }
 

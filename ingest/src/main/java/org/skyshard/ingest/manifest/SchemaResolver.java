@@ -105,11 +105,16 @@ public final class SchemaResolver {
             }
             if (!overriddenColumns.contains(column) && !layout.untypedColumns().contains(index)) {
                 DataType type = layout.columns().get(index).type();
-                setType(
-                        column,
-                        untypedColumns.remove(column)
-                                ? type
-                                : ColumnTypes.widen(columns.get(column).type(), type));
+                DataType previous = untypedColumns.remove(column)
+                        ? type
+                        : columns.get(column).type();
+                DataType merged = ColumnTypes.widen(previous, type);
+                // Integers may be designations in one file and have suffixes in another; other types never are text.
+                if (merged == DataType.VARCHAR && !(ID_TYPES.contains(previous) && ID_TYPES.contains(type))) {
+                    throw file.createError("the column " + names.get(column) + " is " + type + ", but " + previous
+                            + " in the files before it; declare its type in the manifest");
+                }
+                setType(column, merged);
             }
         }
     }

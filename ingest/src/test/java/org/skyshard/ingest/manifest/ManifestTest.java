@@ -60,6 +60,13 @@ class ManifestTest {
     }
 
     @Test
+    void rejectsAColumnOfFractionsInOneFileAndTextInAnother() throws IOException {
+        writeFile("epoch/c.csv", "x,note,flux,star_id\nunknown,,2,1\n");
+        assertThatThrownBy(() -> resolveSchemas(VALID))
+                .hasMessageStartingWith("epoch/c.csv: the column x is VARCHAR, but DOUBLE in the files before it");
+    }
+
+    @Test
     void requiresADeclaredTypeForTextAmongNumbers() throws IOException {
         writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,,2,1\n2.5,,2,1\n2..5,,2,1\n");
         assertThatThrownBy(() -> resolveSchemas(VALID))
