@@ -30,6 +30,10 @@ final class StageExecution {
 
     boolean blocked;
     long blockedNanos;
+    /** When a blocked stage last considered a retry, and how many workers were reachable then. */
+    long retryNanos;
+
+    int reachableWorkerCount;
     boolean exclusionsRetried;
     private final ChunkLedger<Partial> ledger;
     /** One accepted partial for each process that holds any, so that a check for losses need not visit them all. */

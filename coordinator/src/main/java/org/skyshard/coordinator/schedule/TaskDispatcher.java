@@ -18,6 +18,7 @@ final class TaskDispatcher {
     private static final int MAXIMUM_INTERACTIVE_CHUNK_COUNT = 64;
     private static final long MINIMUM_YIELD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int YIELD_REQUEST_COUNT = 3;
+    private static final int RETRIES_PER_GRACE_PERIOD = 60;
 
     private final QuerySpecification query;
     private final SchedulerSettings settings;
@@ -39,6 +40,9 @@ final class TaskDispatcher {
 
     /** Starts tasks for the missing units that have none. Throws once some have had no node for the grace period. */
     void assignUnits(StageExecution stage) {
+        if (stage.blocked && !query.interactive() && !isRetryDue(stage)) {
+            return;
+        }
         RoaringBitmap units = stage.getUnassignedUnits();
         boolean probing = query.interactive()
                 && stage.isChunkStage()
@@ -62,11 +66,28 @@ final class TaskDispatcher {
         stage.needsAssignment = probing || blocked;
         if (blocked && !stage.blocked) {
             stage.blockedNanos = environment.getNanos();
+            stage.retryNanos = stage.blockedNanos;
         }
         stage.blocked = blocked;
         if (blocked) {
             checkGracePeriod(stage, assignment.unassignedUnits());
         }
+    }
+
+    /**
+     * A blocked scan is not assigned while more workers keep returning. Each chunk would go to whichever replica returned
+     * first, which loads the workers unevenly and differs between queries that could share their reads.
+     */
+    private boolean isRetryDue(StageExecution stage) {
+        long nanos = environment.getNanos();
+        long graceNanos = settings.unavailableGrace().toNanos();
+        if (nanos - stage.retryNanos < graceNanos / RETRIES_PER_GRACE_PERIOD) {
+            return false;
+        }
+        int previousCount = stage.reachableWorkerCount;
+        stage.retryNanos = nanos;
+        stage.reachableWorkerCount = environment.getReachableWorkers().size();
+        return stage.reachableWorkerCount <= previousCount || nanos - stage.blockedNanos > graceNanos;
     }
 
     private void checkGracePeriod(StageExecution stage, RoaringBitmap units) {

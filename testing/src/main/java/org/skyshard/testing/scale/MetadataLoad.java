@@ -119,15 +119,16 @@ public final class MetadataLoad implements Callable<Integer> {
         Thread shutdownHook = new Thread(() -> cluster.killNodes(nodes));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-            cluster.startNodes(nodes, _ -> {});
-            return runPhases(layout, nodes) ? 0 : 1;
+            cluster.startNodes(nodes.subList(0, memberCount), _ -> {});
+            return runPhases(cluster, nodes) ? 0 : 1;
         } finally {
             cluster.killNodes(nodes);
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
     }
 
-    private boolean runPhases(ClusterLayout layout, List<LocalNode> nodes) {
+    private boolean runPhases(LocalCluster cluster, List<LocalNode> nodes) throws IOException {
+        ClusterLayout layout = cluster.getLayout();
         List<TapClient> clients = nodes.stream()
                 .map(LocalNode::getUrl)
                 .filter(Objects::nonNull)
@@ -143,6 +144,8 @@ public final class MetadataLoad implements Callable<Integer> {
                         layout.metadataAddresses(),
                         Settings.EMPTY))) {
             prepareCluster(observer, fleet);
+            // The coordinators find the jobs as they would after a restart.
+            cluster.startNodes(nodes, _ -> {});
             LookupLoad lookups = new LookupLoad(clients, fleet, lookupsPerSecond);
             long failedScanCount;
             try (lookups;

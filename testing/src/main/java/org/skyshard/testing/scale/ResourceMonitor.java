@@ -54,6 +54,7 @@ final class ResourceMonitor implements AutoCloseable {
                 .forEach(node -> line.append(' ').append(fetchHeapMegabytes(node)));
         line.append(" | ").append(lookups.drainSummary()).append(" | per second:");
         fleet.getCounters().createSnapshot().forEach((name, value) -> {
+            lastValues.putIfAbsent(name, 0L);
             double rate = computeIncrease(name, value) * 1e9 / intervalNanos;
             line.append(rate > 0 ? String.format(Locale.ROOT, " %s %.0f", name, rate) : "");
         });
