@@ -32,11 +32,11 @@ LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "skyshard"
 
 
 def run_skyshard(class_name: str, concurrency: int, is_first: bool, arguments: argparse.Namespace) -> float:
-    """Return the seconds for one class or the mix. The first run warms up, and keeps its queries and results."""
+    """Return the seconds for one class or the mix. Each run warms up its client; the first keeps its queries and results."""
     with tempfile.TemporaryDirectory(dir=arguments.output) as temporary:
         command = [str(LAUNCHER), "benchmark", "--url", arguments.url, "--json", "--rate", "0", "--alone", "none",
                    "--scans", str(arguments.scans), "--seed", str(arguments.seed), "--templates", arguments.templates,
-                   "--concurrency", str(concurrency), "--warmup", "160" if is_first else "0",
+                   "--concurrency", str(concurrency), "--warmup", "160" if is_first else "80",
                    "--output", str(arguments.output / "skyshard") if is_first else temporary]
         process = subprocess.run(command + ([] if class_name == MIX else ["--classes", class_name]),
                                  capture_output=True, text=True, check=False)

@@ -35,7 +35,8 @@ public final class WorkerNode implements AutoCloseable {
         ConvoySettings settings = new ConvoySettings(
                 configuration.settings().getInt("scan.threads", configuration.coreCount()),
                 configuration.settings().getBytes("scan.read_ahead", configuration.memoryBytes() / 8),
-                configuration.settings().getBoolean("scan.sharing", true));
+                configuration.settings().getBoolean("scan.sharing", true),
+                configuration.settings().getBoolean("scan.idle_priority", false));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(settings, counters);
         this.expensiveConvoys = new ConvoyScheduler(settings, counters);

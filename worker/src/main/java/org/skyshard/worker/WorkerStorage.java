@@ -28,10 +28,10 @@ import org.skyshard.worker.convoy.ColumnSet;
 
 /** A worker's access to its release files. A file that fails a read is reported for repair. Thread-safe. */
 final class WorkerStorage implements TableProvider, AutoCloseable {
-    /** A slice takes 80 queries some milliseconds: short enough to switch convoys, long enough to amortize its set-up. */
+    /** A slice takes 80 queries about 100 ms: short enough to switch convoys, long enough to amortize its set-up. */
     private static final int PARENT_SLICE_ROW_COUNT = 32_768;
 
-    private static final int CHILD_SLICE_ROW_COUNT = 131_072;
+    private static final int CHILD_SLICE_ROW_COUNT = 262_144;
 
     private final WorkerReleases releases;
     private final ChunkStore store;

@@ -53,6 +53,7 @@ public final class JvmOptions {
                 "-Djava.awt.headless=true",
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + Math.clamp(coreCount / 2, 2, 16),
                 "-Dio.netty.eventLoopThreads=2",
+                "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 // A virtual thread keeps its carrier during file I/O.
                 "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, coreCount));
         if (System.getProperty("os.name").equals("Linux")) {

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
@@ -10,34 +11,52 @@ import java.util.concurrent.ThreadFactory;
 public final class ExecutionThreads {
     private static final int PRIO_PROCESS = 0;
     private static final int BULK_NICE_VALUE = 12;
+    private static final int SCHED_IDLE = 5;
 
     private ExecutionThreads() {}
 
     public static ThreadFactory createBulkFactory(String name) {
-        ThreadFactory factory = createInteractiveFactory(name);
-        return work -> factory.newThread(() -> {
-            lowerPriority();
-            work.run();
-        });
+        return createFactory(
+                name, () -> callScheduler("setpriority", ValueLayout.JAVA_INT, PRIO_PROCESS, 0, BULK_NICE_VALUE));
+    }
+
+    /** Any other thread preempts these at once, instead of at the end of a time slice. */
+    public static ThreadFactory createIdleFactory(String name) {
+        return createFactory(
+                name,
+                () -> callScheduler(
+                        "sched_setscheduler",
+                        ValueLayout.ADDRESS,
+                        0,
+                        SCHED_IDLE,
+                        Arena.ofAuto().allocate(ValueLayout.JAVA_INT)));
     }
 
     public static ThreadFactory createInteractiveFactory(String name) {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
-    /** The JVM ignores thread priorities on Linux, and only there is the nice value a property of the thread. */
-    private static void lowerPriority() {
-        if (!System.getProperty("os.name", "").equals("Linux")) {
-            return;
-        }
+    /** The JVM ignores thread priorities on Linux, and only there is the priority a property of the thread. */
+    private static ThreadFactory createFactory(String name, Runnable lowerPriority) {
+        ThreadFactory factory = createInteractiveFactory(name);
+        return work -> factory.newThread(() -> {
+            if (System.getProperty("os.name", "").equals("Linux")) {
+                lowerPriority.run();
+            }
+            work.run();
+        });
+    }
+
+    /** Calls a C function of two integers and one more argument. */
+    private static void callScheduler(String function, ValueLayout lastLayout, Object... arguments) {
         Linker linker = Linker.nativeLinker();
-        MethodHandle setPriority = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+        MethodHandle handle = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(function),
+                FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, lastLayout));
         try {
-            setPriority.invokeExact(PRIO_PROCESS, 0, BULK_NICE_VALUE);
+            handle.invokeWithArguments(arguments);
         } catch (Throwable e) {
-            throw new IllegalStateException("setpriority failed", e);
+            throw new IllegalStateException(function + " failed", e);
         }
     }
 }

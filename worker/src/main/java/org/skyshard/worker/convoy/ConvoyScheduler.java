@@ -43,8 +43,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     public ConvoyScheduler(ConvoySettings settings, ConvoyCounters counters) {
         this.settings = settings;
         this.counters = counters;
-        this.scanThreads =
-                Executors.newFixedThreadPool(settings.threadCount(), ExecutionThreads.createBulkFactory("scan"));
+        this.scanThreads = Executors.newFixedThreadPool(
+                settings.threadCount(),
+                settings.idlePriority()
+                        ? ExecutionThreads.createIdleFactory("scan")
+                        : ExecutionThreads.createBulkFactory("scan"));
         for (int i = 0; i < settings.threadCount(); i++) {
             int threadIndex = i;
             scanThreads.execute(() -> runScanThread(threadIndex));
