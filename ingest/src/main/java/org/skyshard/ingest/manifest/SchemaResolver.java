@@ -46,9 +46,16 @@ public final class SchemaResolver {
         layouts.forEach(this::checkTypeErrors);
     }
 
+    /** A declared type or a coordinate is converted value by value, which reports a malformed value itself. */
+    private boolean hasInferredType(int column) {
+        return !overriddenColumns.contains(column)
+                && column != findColumn(table.raColumn())
+                && column != findColumn(table.decColumn());
+    }
+
     private void checkTypeErrors(FileLayout layout) {
         new TreeMap<>(layout.typeErrors()).forEach((index, message) -> {
-            if (!overriddenColumns.contains(
+            if (hasInferredType(
                     ColumnNames.find(names, layout.columns().get(index).name()))) {
                 throw new SkyshardException(
                         ErrorCode.INVALID_INPUT, message + ", or declare the column as VARCHAR in the manifest");
@@ -110,7 +117,9 @@ public final class SchemaResolver {
                         : columns.get(column).type();
                 DataType merged = ColumnTypes.widen(previous, type);
                 // Integers may be designations in one file and have suffixes in another; other types never are text.
-                if (merged == DataType.VARCHAR && !(ID_TYPES.contains(previous) && ID_TYPES.contains(type))) {
+                if (merged == DataType.VARCHAR
+                        && hasInferredType(column)
+                        && !(ID_TYPES.contains(previous) && ID_TYPES.contains(type))) {
                     throw file.createError("the column " + names.get(column) + " is " + type + ", but " + previous
                             + " in the files before it; declare its type in the manifest");
                 }
