@@ -1,8 +1,8 @@
-# Hand-written queries that took quadratic time
+# Queries that took quadratic time
 
 ## Problem
 The grammar fuzzer compares answers on a few hundred rows, so it sees neither a quadratic plan nor a spelling that its
-grammar lacks. About 430 hand-written queries ran on a cluster (4 workers, 3 cores and a 1 GB heap each, 1,080 chunks,
+grammar lacks. About 430 individually written queries ran on a cluster (4 workers, 3 cores and a 1 GB heap each, 1,080 chunks,
 200,000 objects, 9.9 million detections) and on DuckDB. The machine was shared and heavily loaded, and each time below
 is one run, so only the orders of magnitude count.
 
