@@ -23,3 +23,4 @@ SELECT * FROM (SELECT object_id, RANK() OVER w AS r, DENSE_RANK() OVER w FROM ob
 SELECT * FROM (SELECT detection_id, ROW_NUMBER() OVER (ORDER BY flux, detection_id) AS r FROM detection) t WHERE r = 4
 SELECT * FROM (SELECT object_id, RANK() OVER w AS r, CUME_DIST() OVER w FROM object WINDOW w AS (ORDER BY flux)) t WHERE r <= 3
 WITH t AS (SELECT object_id, DENSE_RANK() OVER (ORDER BY tract) AS r FROM object) SELECT * FROM t WHERE r <= 2 UNION ALL SELECT * FROM t
+SELECT object_id, LAG(flux, flags - 3) OVER w, LEAD(class, flags, 'none') OVER w, LAG(flags, tract) OVER w FROM object WINDOW w AS (PARTITION BY is_primary ORDER BY object_id)

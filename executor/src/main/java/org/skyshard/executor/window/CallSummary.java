@@ -1,5 +1,6 @@
 package org.skyshard.executor.window;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -27,7 +28,7 @@ final class CallSummary {
         this.blockCount = blockCount;
         coversPartition = call.getKind() == WindowCall.Kind.AGGREGATE && Frames.coversPartition(call, orderKeys);
         if (call.getKind() != WindowCall.Kind.AGGREGATE) {
-            if (call.getKindValue() >= WindowCall.Kind.LAG_VALUE) {
+            if (call.getKindValue() >= WindowCall.Kind.LAG_VALUE && !ValueFunctions.hasVaryingOffset(call)) {
                 candidates = new BlockCandidates(call, inputTypes.get(call.getArgumentColumns(0)));
             }
         } else if (coversPartition) {
@@ -57,6 +58,12 @@ final class CallSummary {
 
     /** Returns arrays of positions. A row's result is valid if its element of each is not cut off by the excerpt. */
     List<int[]> computeRequiredBounds(OrderedRows excerpt) {
+        if (ValueFunctions.hasVaryingOffset(call)) {
+            // Any row of the partition may be needed.
+            int[] ends = new int[excerpt.getCount()];
+            Arrays.fill(ends, excerpt.getCount());
+            return List.of(new int[ends.length], ends);
+        }
         return switch (call.getKind()) {
             case CUME_DIST -> List.of(Frames.expandBounds(excerpt.getPeerGroups(), 1));
             case AGGREGATE -> coversPartition ? List.of() : Frames.listBounds(call, excerpt, aggregates == null);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Ranges;
@@ -18,6 +19,7 @@ import org.skyshard.plan.WindowCall;
  */
 final class ValueFunctions {
     private static final int NO_ROW = -1;
+    private static final int OFFSET_ARGUMENT = 2;
 
     private final WindowCall call;
     private final OrderedRows ordered;
@@ -53,6 +55,10 @@ final class ValueFunctions {
         return Math.clamp(call.getConstant(), -Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
+    static boolean hasVaryingOffset(WindowCall call) {
+        return call.getArgumentColumnsCount() > OFFSET_ARGUMENT;
+    }
+
     /** Adds the candidates before and after the rows in memory, which are an excerpt of one partition. */
     ValueFunctions addOutsideValues(Batch preceding, Batch following) {
         int rowCount = ordered.getBatch().getRowCount();
@@ -79,7 +85,10 @@ final class ValueFunctions {
     private ColumnVector computeShiftedValues() {
         long shift = call.getKind() == WindowCall.Kind.LAG ? -getDistance(call) : getDistance(call);
         int[] rows = ordered.getRows();
-        if (shift == 0) {
+        LongColumn distances = hasVaryingOffset(call)
+                ? (LongColumn) ordered.getBatch().getColumn(call.getArgumentColumns(OFFSET_ARGUMENT))
+                : null;
+        if (shift == 0 && distances == null) {
             return ordered.scatterValues(values, rows);
         }
         boolean plain = candidateRanks == null && precedingCount + followingCount == 0;
@@ -92,9 +101,13 @@ final class ValueFunctions {
             int firstCandidate = countCandidatesBefore(offsets[partition]) - precedingCount;
             int endCandidate = countCandidatesBefore(offsets[partition + 1]) + followingCount;
             for (int i = offsets[partition]; i < offsets[partition + 1]; i++) {
+                if (distances != null) {
+                    long distance = Math.clamp(distances.values()[rows[i]], -Integer.MAX_VALUE, Integer.MAX_VALUE);
+                    shift = call.getKind() == WindowCall.Kind.LAG ? -distance : distance;
+                }
                 long candidate = shift + (shift < 0 ? countCandidatesBefore(i) : countCandidatesBefore(i + 1) - 1);
                 boolean found = candidate >= firstCandidate && candidate < endCandidate;
-                sourceRows[i] = found ? candidateRows[(int) candidate] : NO_ROW;
+                sourceRows[i] = shift == 0 ? rows[i] : found ? candidateRows[(int) candidate] : NO_ROW;
             }
         }
         if (call.getArgumentColumnsCount() == 1) {
@@ -107,6 +120,9 @@ final class ValueFunctions {
         valuesThenDefaults.appendRange(ordered.getBatch().getColumn(call.getArgumentColumns(1)), 0, rowCount);
         for (int i = 0; i < sourceRows.length; i++) {
             sourceRows[i] = sourceRows[i] == NO_ROW ? valueCount + rows[i] : sourceRows[i];
+            if (distances != null && distances.isNull(rows[i])) {
+                sourceRows[i] = NO_ROW;
+            }
         }
         return ordered.scatterValues(valuesThenDefaults.build(), sourceRows);
     }

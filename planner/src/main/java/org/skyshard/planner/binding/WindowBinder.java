@@ -18,9 +18,13 @@ import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds calls of window functions, and adds the operators that compute them. */
@@ -141,6 +145,13 @@ final class WindowBinder {
         switch (kind) {
             case LAG, LEAD -> {
                 Coercions.checkArgumentCount(name, operands.size(), 1, 3);
+                if (operands.size() > 1 && !Scalars.getColumns(operands.get(1)).isEmpty()) {
+                    Scalar defaultValue = operands.size() == 3 ? operands.get(2) : Constant.createNull(Types.NULL);
+                    arguments = Relations.concatenate(
+                            Coercions.unify(name, List.of(operands.get(0), defaultValue)),
+                            List.of(Coercions.toBigint(name, operands.get(1))));
+                    break;
+                }
                 long offset =
                         operands.size() > 1 ? Literals.requireInteger("the offset of " + name, operands.get(1)) : 1;
                 template.setKind(
