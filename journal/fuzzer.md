@@ -53,3 +53,8 @@ The false alarms were the fuzzer's own or matters of dialect:
 - `ROLLUP (x, CAST(x AS DOUBLE))` on a DOUBLE column has two keys in DuckDB, and one in PostgreSQL and Skyshard. It is no longer generated.
 - DuckDB 2.0.0 raised a few internal errors, and occasionally gives another answer with its optimizer off. A disagreement is therefore
   checked against that second answer before it counts.
+- With correlation inside a derived table inside a subquery, DuckDB is wrong with or without its optimizer: it mostly loses the one
+  row of an aggregate over no input. Six of 234,000 queries were reported as wrong answers for that, and PostgreSQL agreed with
+  Skyshard on all six. The form is still generated, because it is where our own decorrelation is most likely to be wrong.
+- The comparator indexes rows by the sum of their inexact values. The rounding of `SUM(ra) OVER ()` hid the differences of a distance
+  in the next column, so each column is now weighted by its tolerance.
