@@ -42,6 +42,11 @@ final class KnownFaults {
             }
         }
         tests.add(DynamicTest.dynamicTest("cones from a milliarcsecond to 180 degrees", this::verifyCones));
+        for (double overlapMultiple : new double[] {0.1, 0.99, 1.01, 5, 300}) {
+            tests.add(DynamicTest.dynamicTest(
+                    "a neighbor join of two partitioned tables at " + overlapMultiple + " times the overlap margin",
+                    () -> verifyTwoTableNeighborJoins(overlapMultiple * catalog.getOverlapArcsec() / 3600)));
+        }
         tests.add(DynamicTest.dynamicTest("a float sum that depends on order", this::verifyExactSum));
         tests.add(DynamicTest.dynamicTest("a negative variance", this::verifyExactVariance));
         return tests;
@@ -90,6 +95,20 @@ final class KnownFaults {
                 verifyQuery("SELECT object_id FROM object WHERE " + condition
                         + " UNION ALL SELECT detection_id FROM detection WHERE " + condition);
             }
+        }
+    }
+
+    private void verifyTwoTableNeighborJoins(double radiusDegrees) throws SQLException {
+        String condition =
+                "{DISTANCE@ref_distance}(s.ra, s.dec, o.ra, o.dec) < " + DualSql.createLiteral(radiusDegrees);
+        assertThat(fetchDouble(DualSql.renderForEngine("SELECT COUNT(*) FROM source s JOIN object o ON " + condition)))
+                .isPositive();
+        for (String joinType : List.of("INNER", "LEFT", "RIGHT", "FULL")) {
+            verifyQuery("SELECT s.source_id, o.object_id FROM source s " + joinType + " JOIN object o ON " + condition);
+        }
+        for (String predicate : List.of("EXISTS", "NOT EXISTS")) {
+            verifyQuery("SELECT object_id FROM object o WHERE " + predicate + " (SELECT 1 FROM source s WHERE "
+                    + condition + ")");
         }
     }
 
