@@ -69,6 +69,10 @@ final class DemoCommand implements Callable<Integer> {
                     "--concurrency=" + Math.min(80, 5 * coreCount),
                     "--rate=" + Math.min(100, 4 * coreCount),
                     "--output=" + Files.createTempDirectory(directory, "report-"));
+            System.out.println("""
+
+                    This short run checks answers. Its timings, and any MISSED guard, are not a measurement: the JVMs
+                    are still compiling, and the catalog is small. See docs/performance.md for measured figures.""");
         }
         System.out.printf("%nThe cluster is still running.%n");
         System.out.printf("  Web console:  %s%n", url);
