@@ -104,6 +104,19 @@ class ClusterLifecycleTest {
     }
 
     @Test
+    void rejectsUnknownSettingBeforeStoringLayout() throws IOException {
+        var result = ProcessCluster.runCommand(
+                "cluster",
+                "start",
+                "--dir=" + directory,
+                "--port=" + Ports.findFreeRange(2),
+                "--set=query.disk_qouta=1g");
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(result.errorOutput()).hasLineCount(1).contains("unknown setting 'query.disk_qouta'");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void namesCauseOfFailureInOneLine() throws IOException {
         assertThat(ProcessCluster.runCommand("cluster", "status", "--dir=" + directory))
                 .satisfies(result -> {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.skyshard.cli.LogConfigurator;
+import org.skyshard.cluster.SettingNames;
 import org.skyshard.cluster.Settings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class NodeProcess {
             JvmOptions.createOptions(options.coreCount, options.heapBytes).forEach(output::println);
             return;
         }
+        SettingNames.validateNames(options.settings.keySet());
         LogConfigurator.configureNodeLogging(new Settings(options.settings));
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LOG.error("uncaught exception in thread {}", thread.getName(), failure));

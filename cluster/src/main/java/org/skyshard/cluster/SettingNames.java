@@ -1,0 +1,64 @@
+package org.skyshard.cluster;
+
+import java.util.Collection;
+import java.util.List;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** The names that {@code --set} accepts. Every role accepts all of them, so one list of options serves a cluster. */
+public final class SettingNames {
+    static final List<String> NAMES = List.of(
+            "admission.scan_slots",
+            "admission.user_scan_slots",
+            "disk.reserved_bytes",
+            "http.configuration",
+            "http.url",
+            "job.replication",
+            "job.retention",
+            "job.sweep_interval",
+            "job.verification_interval",
+            "load.segment_bytes",
+            "log.format",
+            "log.level",
+            "log.library_level",
+            "metadata.session_timeout",
+            "planner.exchange_bytes",
+            "query.disk_quota",
+            "query.heartbeat_timeout",
+            "query.hedge_delay",
+            "query.progress_timeout",
+            "query.scan_memory",
+            "query.unavailable_grace",
+            "release.lease",
+            "repair.bytes_per_second",
+            "repair.delay",
+            "repair.deletion_delay",
+            "repair.stall_timeout",
+            "scan.bytes_per_second",
+            "scan.idle_priority",
+            "scan.mode",
+            "scan.read_ahead",
+            "scan.reads_per_second",
+            "scan.sharing",
+            "scan.threads",
+            "scrub.bytes_per_second",
+            "scrub.interval",
+            "storage.directory_cache");
+
+    private SettingNames() {}
+
+    /** Fails with INVALID_INPUT on an unknown name; the message lists the names with its prefix, or else all names. */
+    public static void validateNames(Collection<String> names) {
+        for (String name : names) {
+            if (!NAMES.contains(name)) {
+                String prefix = name.substring(0, name.indexOf('.') + 1);
+                List<String> candidates =
+                        NAMES.stream().filter(known -> known.startsWith(prefix)).toList();
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT,
+                        "unknown setting '" + name + "' in --set; expected one of "
+                                + String.join(", ", candidates.isEmpty() ? NAMES : candidates));
+            }
+        }
+    }
+}
