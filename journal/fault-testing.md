@@ -1,0 +1,57 @@
+# The fault test
+
+## Problem
+The simulation covers the scheduler and the ledger, but not sockets, disks, ZooKeeper, repair or release commands. The
+promises had to be checked from outside, by rules taken from the documents. The checker was written before its author read
+the scheduler or the job code.
+
+## Decisions
+- **Record first, check later.** A rule can then be tightened and applied to old records, and the same recorder works on
+  separate machines.
+- **A fixed pool of 385 queries with exact results, and digests.** Fresh constants would need DuckDB at check time and the
+  full rows in the record. Floating-point sums are left to the fuzzer, so no tolerance can hide a missing row.
+- **Two release names and three catalogs.** With one catalog for each name, stale data after a reload would be invisible.
+- **Errors are forbidden unless a fault excuses them.** A checker of answers alone passes a system that always fails.
+- **Repair is observed on the disks.** `release verify` repairs what it finds, so it would hide a missing automatic repair.
+- **Slow reads.** Unthrottled scans of this data take about 50 ms, so few faults hit one midway and no checkpoint is
+  written. In one 330 s run without a limit, 45 of 88 aborts came after completion; with 150 reads per second, 1 of 56.
+- **Partitions by port.** A namespace for each node needs addresses other than loopback, and so certificates. Blackhole
+  routing rules in one private namespace need neither. A node's new outgoing connection works until the next poll, so this
+  is a flapping partition more than a clean one.
+
+## What it found
+| finding | how | change |
+| --- | --- | --- |
+| One cross join blocked every other scan. A slice is not preempted, and the outlier rule measures only finished slices. A scan of 0.4 s was still waiting after 2 minutes. | `OverloadTest` | A task that uses 2 s of processor time within a slice restarts on a second set of threads. The other scan takes 2.8 s once, and 0.4 s afterwards. Scans on that second set can still delay each other. |
+| A copy of a result stayed forever on a worker that was down during a repair, because expiry deleted only on the listed holders. | Counting files during a run: 141 of 166 results had four copies. | The record keeps its former holders. No test covers this yet. |
+| A metadata member with a full disk stayed a live process for 8 s after its fatal error. ZooKeeper called `System.exit` from the thread that the shutdown hook joins. | `NO_RECOVERY`, at the next fault | It halts at once. |
+| One slow clock could expire a new job: its destruction time came from the local clock before any comparison, or from the earlier of two. | Review; no run reproduced it. | It comes from the later middle clock, and a coordinator that has compared no clock yet refuses jobs. |
+| A coordinator that inherited a share of the sweep trusted a worker whose restart the former sweeper had missed. | Review | Inherited jobs are verified. |
+
+Left as they are: the files of an attempt that did not commit stay until their job expires, and a damaged result replica is
+repaired by the periodic verification (30 minutes by default), not by the read that skips it.
+
+## Mistakes in the test
+- DuckDB multiplied a REAL without widening it, so one template was "wrong" on every run. The template now casts.
+- Aborting a completed job gives `FORBIDDEN`, as documented; the checker expected `CONFLICT`.
+- The first repair rule covered every result file, and reported 6 violations in four runs. The four that were traced were
+  files of an aborted job or of an attempt that was superseded. The rule now covers the last epoch of each job that a client
+  saw complete, and no longer accepts that such a file vanishes everywhere. A second reader checked this change.
+
+## Can the checker fail?
+With the disjointness check removed from `ChunkLedger`, a run of 7 faults gave 51 wrong answers in 1,416. Those inspected
+were ID lists and cones, the queries that are hedged.
+
+## Runs
+After the repair rule was corrected, seven runs had 401 faults and one violation, the member that was slow to exit. The
+worst 10 s of lookups had a p99 of 1.2 s. The 304 faults in docs/fault-testing.md followed the fixes, and repeat the seed of
+that violation: the member met the same fatal error, and was down in time.
+
+That seed also gave the one open miss, a p99 of 2.3 s in 10 s. The quorum returned at 191.1 s and a member was partitioned
+at 191.8 s. One coordinator had not reconnected yet, tried that member twice, and reconnected at 198.4 s; its lookups
+waited, since its lease had expired. It takes two faults in a row. Trying members in parallel would probably remove it.
+
+## Limits
+A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with
+`--release-seconds` test chunk repair strictly. A result of several parts counts as repaired when one part is. Faults do not
+overlap, except for a second killed or paused worker, and for recovery that is still going on.
