@@ -33,7 +33,8 @@ public final class JvmOptions {
                 "-Xmx" + heapMegabytes + "m",
                 // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
                 // long.
-                "-Xms" + heapMegabytes / 2 + "m",
+                "-XX:InitialHeapSize=" + heapMegabytes / 2 + "m",
+                "-XX:MinHeapSize=32m",
                 "-XX:NewSize=" + heapMegabytes / 4 + "m",
                 "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
@@ -43,7 +44,7 @@ public final class JvmOptions {
                 "-XX:MaxGCPauseMillis=15",
                 // Column buffers below half a region are allocated in the young generation.
                 "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 32) + "m",
-                // An idle node returns its heap above the initial size to the operating system.
+                // An idle node returns its heap to the operating system.
                 "-XX:G1PeriodicGCInterval=20000",
                 "-XX:MinHeapFreeRatio=30",
                 "-XX:MaxHeapFreeRatio=60",
