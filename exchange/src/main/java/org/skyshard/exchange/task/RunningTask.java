@@ -175,8 +175,11 @@ public final class RunningTask implements FragmentContext {
         return stopped;
     }
 
+    /** Lookups do not count, since they go on while a worker's scans hang. */
     public void recordProgress() {
-        executor.progressCount.increment();
+        if (!request.getInteractive()) {
+            executor.progressCount.increment();
+        }
     }
 
     void sendHeartbeat(long silenceNanos) {
