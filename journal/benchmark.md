@@ -30,4 +30,8 @@ Four queries at once beat one at a time in every class on both peers, so the com
 Neighbor joins use a two-dimensional grid whose cells are 8 radii wide, and only rows near a cell's edge are repeated. A
 join on declination zones alone compares every pair within a zone, which would have flattered Skyshard.
 
+At 505 million rows, ClickHouse's joins failed at 8 queries with 8 GB each. At 4 queries with 20 GB each, loading and two
+repetitions of the joins did not finish in a run of 335 s, so that class has no figure. In single precision, 12 of ClickHouse's 80
+results differed from Skyshard's or were missing after the failure; they were not examined one by one.
+
 Trino 476 takes a symbolic link's size for its file's, so it gets hard links.
