@@ -23,6 +23,7 @@ public final class SettingNames {
             "log.library_level",
             "metadata.session_timeout",
             "planner.exchange_bytes",
+            "query.direct_producers",
             "query.disk_quota",
             "query.heartbeat_timeout",
             "query.hedge_delay",

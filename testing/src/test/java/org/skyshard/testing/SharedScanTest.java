@@ -39,7 +39,19 @@ class SharedScanTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = ProcessCluster.startCluster(
-                directory, 1, 2, 3, Map.of("scan.mode", "buffered", "scan.bytes_per_second", "600k"));
+                directory,
+                1,
+                2,
+                3,
+                Map.of(
+                        "scan.mode",
+                        "buffered",
+                        "scan.bytes_per_second",
+                        "600k",
+                        "query.direct_producers",
+                        "1",
+                        "planner.exchange_bytes",
+                        "1m"));
         client = new TapClient(cluster.getUrl(1));
         ProcessCluster.runCommand(
                         "release",
@@ -105,6 +117,17 @@ class SharedScanTest {
         assertThat(sumCounter("scan_bytes_read") - bytesBefore)
                 .isGreaterThan(passBytes)
                 .isLessThan(2 * passBytes);
+    }
+
+    @Test
+    void exchangesRowsThroughRelays() throws IOException {
+        List<List<String>> rows = client.fetchRows(
+                "SELECT SUM(n) FROM (SELECT psf_flux, COUNT(*) AS n FROM detection GROUP BY psf_flux) AS g");
+        assertThat(Long.parseLong(rows.getFirst().getFirst()))
+                .isEqualTo(expectedRows.stream()
+                        .mapToLong(row -> Long.parseLong(row.get(1)))
+                        .sum());
+        assertThat(sumCounter("relayed_transfers")).isPositive();
     }
 
     @Test

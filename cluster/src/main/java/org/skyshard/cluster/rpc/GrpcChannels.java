@@ -56,7 +56,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         return getChannel(new Target(node.id(), node.incarnation(), node.host(), node.rpcPort(), lane));
     }
 
-    /** Returns a channel to the server at {@code address}, which must identify itself as {@code nodeId}. */
+    @Override
     public Channel getChannel(String nodeId, HostAndPort address) {
         return getChannel(new Target(nodeId, 0, address.getHost(), address.getPort(), Lane.BULK));
     }

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.rpc;
 
+import com.google.common.net.HostAndPort;
 import io.grpc.Channel;
 import org.skyshard.cluster.membership.NodeInfo;
 
@@ -13,4 +14,7 @@ public interface RpcChannels {
      * default deadline: set one.
      */
     Channel getChannel(NodeInfo node, Lane lane);
+
+    /** Returns a bulk channel to the server at {@code address}, which must identify itself as {@code nodeId}. */
+    Channel getChannel(String nodeId, HostAndPort address);
 }

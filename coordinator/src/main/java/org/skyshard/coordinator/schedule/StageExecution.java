@@ -94,13 +94,15 @@ final class StageExecution {
         return units;
     }
 
-    /** Returns the partials that have rows, in unit order. */
+    /** Returns the partials that have rows: partitions in order, and others by holder, so that relays find them adjacent. */
     List<Partial> getOutput() {
         List<Partial> output = new ArrayList<>(ledger.getPartials());
         output.removeIf(partial -> partial.getRowCount() == 0);
         if (stage.getKind() == Stage.Kind.PARTITIONS) {
             output.sort(Comparator.comparingInt(
                     partial -> UnitSets.decode(partial.getUnits()).first()));
+        } else {
+            output.sort(Comparator.comparing(Partial::getHolderId));
         }
         return output;
     }

@@ -1,98 +1,126 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.AbstractIterator;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.rpc.Lane;
-import org.skyshard.cluster.rpc.RpcErrors;
-import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
-import org.skyshard.exchange.protocol.ReadPartialRequest;
+import org.skyshard.exchange.protocol.ReadPartialsRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 
-/** Fetches one partition of a partial result from wherever it is: inline, on this node or on another. */
+/** Fetches one partition of partial results from wherever they are: inline, on this node or on others. */
 public final class PartialFetcher {
-    private static final int READ_TIMEOUT_SECONDS = 15;
-
-    /** Yields whole frames. */
-    interface FrameStream extends AutoCloseable {
-        @Nullable
-        ByteString readFrames();
-
-        @Override
-        default void close() {}
-    }
-
     private final NodeRuntime runtime;
     private final QueryScopes scopes;
+    private final int directHolderLimit;
+    private final LongAdder relayedTransferCount;
 
     public PartialFetcher(NodeRuntime runtime, QueryScopes scopes) {
         this.runtime = runtime;
         this.scopes = scopes;
+        this.directHolderLimit = runtime.getConfiguration().settings().getInt("query.direct_producers", 100);
+        this.relayedTransferCount = runtime.getCounters().getCounter("relayed_transfers");
     }
 
-    /** Starts the transfer without waiting for it. */
-    FrameStream openStream(String queryId, Partial partial, int partition) {
-        if (partial.getHolderId().isEmpty()) {
-            return toStream(List.of(partial.getInlinePartitionsOrDefault(partition, ByteString.EMPTY))
-                    .iterator());
+    /** Returns the input of one of the {@code consumerCount} tasks of a stage. */
+    public PartialReader openInput(String queryId, List<Partial> partials, int partition, int consumerCount) {
+        return new PartialReader(openSequence(
+                queryId, Transfer.planRelayed(partials, directHolderLimit, scopes.nodeId, consumerCount), partition));
+    }
+
+    FrameStream openDirect(String queryId, List<Partial> partials, int partition) {
+        return openSequence(queryId, Transfer.planDirect(partials), partition);
+    }
+
+    /**
+     * Returns the response to another node's request, which ends with the first failure. Its calls to other holders
+     * belong to the request's gRPC context, and end with it.
+     */
+    public Iterator<Frames> serveRequest(ReadPartialsRequest request) {
+        List<Partial> partials = request.getPartialsList();
+        if (partials.stream().anyMatch(partial -> !partial.getHolderId().equals(scopes.nodeId))) {
+            relayedTransferCount.increment();
         }
-        if (partial.getHolderId().equals(runtime.getLocalNode().id())) {
-            return toStream(scopes.getFile(queryId, partial.getName()).readPartition(partition));
+        FrameStream stream = openDirect(request.getQueryId(), partials, request.getPartition());
+        return new AbstractIterator<>() {
+            private boolean failed;
+
+            @Override
+            protected @Nullable Frames computeNext() {
+                Frames.Builder message = Frames.newBuilder();
+                try {
+                    ByteString frames = failed ? null : stream.readFrames();
+                    if (frames == null) {
+                        return endOfData();
+                    }
+                    message.setData(frames);
+                } catch (RuntimeException e) {
+                    failed = true;
+                    message.setFailure(Failures.toMessage(SkyshardException.classify(e)));
+                }
+                return message.setPartialIndex(partials.indexOf(stream.getSource()))
+                        .build();
+            }
+        };
+    }
+
+    private FrameStream openSequence(String queryId, List<Transfer> transfers, int partition) {
+        return new TransferSequence(transfers, transfer -> openTransfer(queryId, transfer, partition));
+    }
+
+    private FrameStream openTransfer(String queryId, Transfer transfer, int partition) {
+        Partial contact = transfer.contact();
+        String holderId = contact.getHolderId();
+        if (holderId.isEmpty()) {
+            return new LocalFrames(
+                    contact,
+                    () -> List.of(contact.getInlinePartitionsOrDefault(partition, ByteString.EMPTY))
+                            .iterator());
         }
-        // A channel depends only on the node's identity and address.
-        HostAndPort address = HostAndPort.fromString(partial.getHolderAddress());
-        NodeInfo holder = new NodeInfo(
-                partial.getHolderId(),
-                NodeRole.WORKER,
-                partial.getHolderIncarnation(),
-                address.getHost(),
-                address.getPort(),
-                "",
-                0,
-                0,
-                "");
-        return new RemoteStream(
-                TaskServiceGrpc.newBlockingV2Stub(runtime.getChannels().getChannel(holder, Lane.BULK))
-                        .readPartial(ReadPartialRequest.newBuilder()
+        if (holderId.equals(scopes.nodeId)) {
+            return transfer.partials().size() > 1
+                    ? openDirect(queryId, transfer.partials(), partition)
+                    : new LocalFrames(
+                            contact,
+                            () -> scopes.getFile(queryId, contact.getName()).readPartition(partition));
+        }
+        return new RemoteFrames(
+                transfer,
+                TaskServiceGrpc.newBlockingV2Stub(runtime.getChannels()
+                                .getChannel(holderId, HostAndPort.fromString(contact.getHolderAddress())))
+                        .readPartials(ReadPartialsRequest.newBuilder()
                                 .setQueryId(queryId)
-                                .setName(partial.getName())
+                                .addAllPartials(transfer.partials())
                                 .setPartition(partition)
                                 .build()));
     }
 
-    private static FrameStream toStream(Iterator<ByteString> frames) {
-        return () -> frames.hasNext() ? frames.next() : null;
-    }
+    private static final class LocalFrames implements FrameStream {
+        private final Partial partial;
+        private final Supplier<Iterator<ByteString>> frames;
 
-    private record RemoteStream(BlockingClientCall<?, Frames> call) implements FrameStream {
-        @Override
-        public @Nullable ByteString readFrames() {
-            try {
-                Frames frames = call.read(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-                return frames == null ? null : frames.getData();
-            } catch (TimeoutException e) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "no data arrived for " + READ_TIMEOUT_SECONDS + " s", e);
-            } catch (StatusException | InterruptedException e) {
-                throw RpcErrors.toSkyshardException(e);
-            }
+        LocalFrames(Partial partial, Supplier<Iterator<ByteString>> openFrames) {
+            this.partial = partial;
+            this.frames = Suppliers.memoize(openFrames::get);
         }
 
         @Override
-        public void close() {
-            call.cancel("the reader was closed", null);
+        public @Nullable ByteString readFrames() {
+            return frames.get().hasNext() ? frames.get().next() : null;
+        }
+
+        @Override
+        public Partial getSource() {
+            return partial;
         }
     }
 }

@@ -12,7 +12,6 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.partial.PartialWriter;
 import org.skyshard.exchange.partial.QueryScope;
 import org.skyshard.exchange.partial.UnreadablePartialException;
@@ -257,11 +256,12 @@ public final class RunningTask implements FragmentContext {
 
     @Override
     public BatchSource openInput(int stageId, int partition) {
-        return new PartialReader(
-                executor.getFetcher(),
-                request.getQuery().getId(),
-                request.getInputsOrThrow(stageId).getPartialsList(),
-                partition);
+        return executor.getFetcher()
+                .openInput(
+                        request.getQuery().getId(),
+                        request.getInputsOrThrow(stageId).getPartialsList(),
+                        partition,
+                        request.getStageTaskCount());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
@@ -8,7 +7,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
-import org.skyshard.exchange.protocol.ReadPartialRequest;
+import org.skyshard.exchange.protocol.ReadPartialsRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
@@ -36,18 +35,10 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
     }
 
     @Override
-    public void readPartial(ReadPartialRequest request, StreamObserver<Frames> observer) {
+    public void readPartials(ReadPartialsRequest request, StreamObserver<Frames> observer) {
         ServerCallStreamObserver<Frames> call = (ServerCallStreamObserver<Frames>) observer;
         call.setOnCancelHandler(() -> {});
-        try {
-            call.setOnReadyHandler(new FrameSender(
-                    call,
-                    executor.getScopes()
-                            .getFile(request.getQueryId(), request.getName())
-                            .readPartition(request.getPartition())));
-        } catch (RuntimeException e) {
-            call.onError(RpcErrors.toStatusException(e));
-        }
+        call.setOnReadyHandler(new FrameSender(call, executor.getFetcher().serveRequest(request)));
     }
 
     @Override
@@ -64,28 +55,23 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
     /** Sends while the transport accepts data, and holds no thread while the reader stalls. */
     private static final class FrameSender implements Runnable {
         private final ServerCallStreamObserver<Frames> call;
-        private final Iterator<ByteString> frames;
+        private final Iterator<Frames> frames;
         private boolean finished;
 
-        FrameSender(ServerCallStreamObserver<Frames> call, Iterator<ByteString> frames) {
+        FrameSender(ServerCallStreamObserver<Frames> call, Iterator<Frames> frames) {
             this.call = call;
             this.frames = frames;
         }
 
         @Override
         public void run() {
-            try {
-                while (!finished && call.isReady()) {
-                    finished = !frames.hasNext();
-                    if (finished) {
-                        call.onCompleted();
-                    } else {
-                        call.onNext(Frames.newBuilder().setData(frames.next()).build());
-                    }
+            while (!finished && call.isReady()) {
+                finished = !frames.hasNext();
+                if (finished) {
+                    call.onCompleted();
+                } else {
+                    call.onNext(frames.next());
                 }
-            } catch (RuntimeException e) {
-                finished = true;
-                call.onError(RpcErrors.toStatusException(e));
             }
         }
     }

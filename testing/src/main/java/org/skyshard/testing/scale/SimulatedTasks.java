@@ -23,7 +23,7 @@ import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.exchange.protocol.Partial;
-import org.skyshard.exchange.protocol.ReadPartialRequest;
+import org.skyshard.exchange.protocol.ReadPartialsRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
@@ -42,8 +42,6 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     private final NodeInfo node;
     private final double relativeSpeed;
     private final List<ScanTask> scans = new ArrayList<>();
-    /** The payloads beyond the inline limit, by query and name. A restart loses them. */
-    private final Map<String, Map<String, ByteString>> storedFrames = new ConcurrentHashMap<>();
 
     private final AtomicLong partialCount = new AtomicLong();
 
@@ -105,7 +103,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         if (frames.size() <= inlineByteLimit) {
             return partial.putInlinePartitions(0, frames).build();
         }
-        storedFrames
+        fleet.storedFrames
                 .computeIfAbsent(request.getQuery().getId(), _ -> new ConcurrentHashMap<>())
                 .put(partial.getName(), frames);
         return partial.setHolderId(node.id())
@@ -116,21 +114,26 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     }
 
     @Override
-    public void readPartial(ReadPartialRequest request, StreamObserver<Frames> observer) {
-        RpcErrors.sendResponse(observer, () -> {
-            ByteString frames =
-                    storedFrames.getOrDefault(request.getQueryId(), Map.of()).get(request.getName());
+    public void readPartials(ReadPartialsRequest request, StreamObserver<Frames> observer) {
+        Map<String, ByteString> framesByName = fleet.storedFrames.getOrDefault(request.getQueryId(), Map.of());
+        for (int index = 0; index < request.getPartialsCount(); index++) {
+            String name = request.getPartials(index).getName();
+            ByteString frames = framesByName.get(name);
+            Frames.Builder message = Frames.newBuilder().setPartialIndex(index);
             if (frames == null) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, node.id() + " does not hold partial result " + request.getName());
+                observer.onNext(message.setFailure(Failures.toMessage(
+                                new SkyshardException(ErrorCode.UNAVAILABLE, "no worker holds partial result " + name)))
+                        .build());
+                break;
             }
-            return Frames.newBuilder().setData(frames).build();
-        });
+            observer.onNext(message.setData(frames).build());
+        }
+        observer.onCompleted();
     }
 
     @Override
     public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
-        request.getReleasedList().forEach(query -> storedFrames.remove(query.getId()));
+        request.getReleasedList().forEach(query -> fleet.storedFrames.remove(query.getId()));
         RpcErrors.sendResponse(
                 observer,
                 () -> LeaseResponse.newBuilder()

@@ -41,6 +41,9 @@ final class WorkerFleet implements AutoCloseable {
 
     private static final int WORKERS_PER_FAILURE_DOMAIN = 10;
 
+    /** The payloads beyond the inline limit, by query and name, which any worker can relay. A restart loses them. */
+    final Map<String, Map<String, ByteString>> storedFrames = new ConcurrentHashMap<>();
+
     private final int workerCount;
     private final int chunkCount;
     private final double nanosPerChunk;
@@ -100,6 +103,7 @@ final class WorkerFleet implements AutoCloseable {
 
     /** Closes all connections without ending any task, and then deregisters the workers. */
     void stopWorkers() {
+        storedFrames.clear();
         var _ = Concurrency.mapInParallel(workers, worker -> {
             worker.ticks().cancel(false);
             worker.server().close();
