@@ -38,11 +38,17 @@ public final class NodeHealth {
     private final String localId;
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
     private final Set<String> probedIds = ConcurrentHashMap.newKeySet();
+    private final StalledWorkers stalledWorkers;
     private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
 
     public NodeHealth(NodeRuntime runtime) {
         this.runtime = runtime;
         this.localId = runtime.getConfiguration().id();
+        this.stalledWorkers = new StalledWorkers(runtime);
+    }
+
+    public StalledWorkers getStalledWorkers() {
+        return stalledWorkers;
     }
 
     public Optional<NodeInfo> findReachableNode(String nodeId) {

@@ -3,12 +3,14 @@ package org.skyshard.coordinator.query;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -85,6 +87,26 @@ final class RpcEnvironment implements SchedulerEnvironment {
     @Override
     public void reportFailure(String nodeId) {
         health.reportFailure(nodeId);
+    }
+
+    @Override
+    public void reportStall(String workerId) {
+        health.getStalledWorkers().reportStall(workerId);
+    }
+
+    @Override
+    public long getStallNanos(String workerId) {
+        return health.getStalledWorkers().getStallNanos(workerId);
+    }
+
+    @Override
+    public List<String> listStalledWorkers() {
+        return health.getStalledWorkers().listWorkerIds();
+    }
+
+    @Override
+    public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {
+        health.getStalledWorkers().startTrial(workerId, request, timeout);
     }
 
     @Override

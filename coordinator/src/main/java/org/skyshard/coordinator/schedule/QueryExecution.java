@@ -90,7 +90,8 @@ public final class QueryExecution {
                 if (environment.isLost(task.getNodeId())
                         || nanos - task.eventNanos > settings.heartbeatTimeout().toNanos()
                         || nanos - task.progressNanos
-                                > settings.progressTimeout().toNanos()) {
+                                > settings.progressTimeout().toNanos()
+                        || hasStalledSinceStart(task, nanos)) {
                     abandonTask(task);
                 } else if (query.interactive()) {
                     dispatcher.hedgeIfSlow(task);
@@ -103,6 +104,16 @@ public final class QueryExecution {
             revokePartials(isHolderLost);
         }
         startTasks();
+    }
+
+    /** Whether a scan has found the task's worker stalled meanwhile, so that this one need not wait for its own timeout. */
+    private boolean hasStalledSinceStart(Task task, long nanos) {
+        if (query.interactive()
+                || nanos - task.progressNanos < settings.heartbeatTimeout().toNanos()) {
+            return false;
+        }
+        long stallNanos = environment.getStallNanos(task.getNodeId());
+        return stallNanos >= 0 && stallNanos < nanos - task.startNanos;
     }
 
     public void handleEvent(Task task, TaskEvent event) {
@@ -202,6 +213,9 @@ public final class QueryExecution {
                 > settings.progressTimeout().toNanos()) {
             // A hung node still answers probes.
             stage.failures.avoid(task.getNodeId(), task.remainingUnits);
+            if (stage.isChunkStage() && !query.interactive()) {
+                environment.reportStall(task.getNodeId());
+            }
         }
         countLoss(task);
     }

@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.schedule;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 
@@ -25,6 +27,17 @@ public interface SchedulerEnvironment {
 
     /** Reports that a task's connection to the node failed or fell silent. */
     void reportFailure(String nodeId);
+
+    /** Reports that a worker sent heartbeats for a scan, but made no progress within the timeout. */
+    void reportStall(String workerId);
+
+    /** Returns the time since any query first reported the worker's current stall, or -1 if it is not stalled. */
+    long getStallNanos(String workerId);
+
+    List<String> listStalledWorkers();
+
+    /** Lets a stalled worker run a task whose output is discarded. Its completion ends the stall. */
+    void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout);
 
     /** Reports a slow interactive task, and returns true if the hedging budget allows a duplicate. */
     boolean reportSlowTask(String nodeId);

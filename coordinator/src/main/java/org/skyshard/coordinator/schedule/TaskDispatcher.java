@@ -59,6 +59,9 @@ final class TaskDispatcher {
         }
         Assignment assignment = assigner.assign(stage, units, _ -> true);
         startTasks(stage, assignment.unitsByNode());
+        if (stage.isChunkStage() && !query.interactive()) {
+            startTrials(stage, units);
+        }
         boolean blocked = !assignment.unassignedUnits().isEmpty();
         if (probing && blocked) {
             throw new DemotionException();
@@ -71,6 +74,20 @@ final class TaskDispatcher {
         stage.blocked = blocked;
         if (blocked) {
             checkGracePeriod(stage, assignment.unassignedUnits());
+        }
+    }
+
+    /** Gives each stalled worker a copy of one chunk's work, for which no query waits. */
+    private void startTrials(StageExecution stage, RoaringBitmap chunks) {
+        for (String workerId : environment.listStalledWorkers()) {
+            RoaringBitmap trialChunks = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, workerId))
+                    .limit(1);
+            if (!trialChunks.isEmpty()) {
+                environment.startTrial(
+                        workerId,
+                        () -> new TaskRequests(query, stage, 1).createRequest(trialChunks),
+                        settings.progressTimeout());
+            }
         }
     }
 

@@ -80,7 +80,8 @@ final class UnitAssigner {
         for (int i = 0; i < nodes.size(); i++) {
             String node = nodes.get(Math.floorMod((long) offset + i, nodes.size()));
             if (environment.isReachable(node) && !stage.failures.isExcluded(node, unit) && isAllowed.test(node)) {
-                if (!stage.failures.isAvoided(node, unit)) {
+                if (!stage.failures.isAvoided(node, unit)
+                        && (query.interactive() || environment.getStallNanos(node) < 0)) {
                     return node;
                 }
                 lastChoice = lastChoice == null ? node : lastChoice;

@@ -1,9 +1,12 @@
 package org.skyshard.coordinator.job;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
@@ -26,6 +29,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     private final JobLease lease;
     private final SimulatedWorker localExecutor;
     private final Map<String, Long> suspicionMillis = new HashMap<>();
+    private final Map<String, Long> stallReportNanos = new TreeMap<>();
     private long deliveryMillis;
 
     SimulatedCoordinator(Simulation simulation, JobRecord record) {
@@ -148,6 +152,31 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
         if (!nodeId.equals(localExecutor.id)) {
             suspicionMillis.putIfAbsent(nodeId, simulation.clock.getMillis());
         }
+    }
+
+    @Override
+    public void reportStall(String workerId) {
+        stallReportNanos.putIfAbsent(workerId, getNanos());
+    }
+
+    @Override
+    public long getStallNanos(String workerId) {
+        return stallReportNanos.containsKey(workerId) ? getNanos() - stallReportNanos.get(workerId) : -1;
+    }
+
+    @Override
+    public List<String> listStalledWorkers() {
+        return List.copyOf(stallReportNanos.keySet());
+    }
+
+    @Override
+    public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {
+        Runnable cancellation = simulation.workers.get(workerId).startTask(request.get(), event -> {
+            if (event != null && event.hasPartial()) {
+                stallReportNanos.remove(workerId);
+            }
+        });
+        simulation.clock.schedule(timeout.toMillis(), cancellation);
     }
 
     @Override

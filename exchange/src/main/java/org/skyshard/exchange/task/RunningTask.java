@@ -43,6 +43,7 @@ public final class RunningTask implements FragmentContext {
     private final QueryScope scope;
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
+    private volatile boolean scanning;
     private volatile long eventNanos = startNanos;
     private Runnable stopListener = () -> {};
     private volatile @Nullable Runnable overrunListener;
@@ -177,8 +178,13 @@ public final class RunningTask implements FragmentContext {
     /** Lookups do not count, since they go on while a worker's scans hang. */
     public void recordProgress() {
         if (!request.getInteractive()) {
-            executor.progressCount.increment();
+            (scanning ? executor.scanProgressCount : executor.otherProgressCount).increment();
         }
+    }
+
+    /** From now on only scans count as this task's progress, since merges and new tasks go on while they hang. */
+    void beginScan() {
+        scanning = true;
     }
 
     void sendHeartbeat(long silenceNanos) {
@@ -205,7 +211,8 @@ public final class RunningTask implements FragmentContext {
     private synchronized void sendEvent(TaskEvent.Builder event) {
         if (!stopped) {
             eventNanos = System.nanoTime();
-            listener.accept(event.setProgressCount(executor.progressCount.sum()).build());
+            long progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
+            listener.accept(event.setProgressCount(progressCount).build());
         }
     }
 

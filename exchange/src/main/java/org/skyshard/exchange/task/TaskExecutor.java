@@ -35,7 +35,10 @@ public final class TaskExecutor implements AutoCloseable {
 
     final QueryScopes scopes;
     final TableProvider tables;
-    final LongAdder progressCount = new LongAdder();
+    /** The progress of tasks that have joined a convoy, and of all other tasks that are not interactive. */
+    final LongAdder scanProgressCount = new LongAdder();
+
+    final LongAdder otherProgressCount = new LongAdder();
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
@@ -99,6 +102,7 @@ public final class TaskExecutor implements AutoCloseable {
             fragment = Fragments.compile(stage, task);
             fragment.prepare();
             if (stage.getKind() == Stage.Kind.CHUNKS) {
+                task.beginScan();
                 chunkRunner.runTask(task, fragment);
                 return;
             }
