@@ -64,3 +64,15 @@ SELECT (SELECT MAX(CAST(d.visit_id * 10000 AS SMALLINT)) FROM detection d WHERE 
 SELECT COUNT(*) FROM (SELECT a.ra FROM object a, visit b, detection c LIMIT 50 OFFSET 7) t
 SELECT COUNT(*) FROM (SELECT a.ra FROM visit a, visit b LIMIT 50 OFFSET 880) t
 SELECT * FROM detection JOIN visit USING (band, visit_id) FULL JOIN (SELECT flags AS visit_id, class FROM object WHERE ra < 1) o USING (visit_id)
+-- The select list of a subquery fails only for rows that the joins keep.
+SELECT s.n FROM (SELECT visit_id, CAST(CASE WHEN visit_id < 5 THEN '7' ELSE band END AS INTEGER) AS n FROM detection) s JOIN (SELECT visit_id FROM visit WHERE visit_id + 0 < 5) v USING (visit_id)
+=SELECT 7 FROM detection WHERE visit_id < 5
+SELECT v.visit_id, s.n FROM (SELECT visit_id FROM visit WHERE visit_id < 2) v LEFT JOIN (SELECT flags, object_id * (flags * 5) AS n FROM object) s ON s.flags = v.visit_id
+=SELECT v.visit_id, object_id * (flags * 5) FROM (SELECT visit_id FROM visit WHERE visit_id < 2) v LEFT JOIN (SELECT * FROM object WHERE flags < 2) s ON s.flags = v.visit_id
+SELECT t.k, s.n FROM (VALUES (1), (-1)) AS t (k) LEFT JOIN (SELECT flags, COALESCE(object_id, 1) * COALESCE(flags * 5, 1) AS n FROM object) s ON s.flags = t.k
+=SELECT t.k, object_id * 5 FROM (VALUES (1), (-1)) AS t (k) LEFT JOIN object s ON s.flags = t.k
+WITH w AS (SELECT object_id, flags, object_id * (flags * 5) AS n FROM object) SELECT a.n, b.n FROM w a JOIN w b ON a.object_id = b.object_id + 1 JOIN (VALUES (0, 1), (1, 0)) AS t (x, y) ON a.flags = x AND b.flags = y WHERE a.n >= 0
+=WITH w AS MATERIALIZED (SELECT object_id, flags, object_id * (flags * 5) AS n FROM object WHERE flags < 2) SELECT a.n, b.n FROM w a JOIN w b ON a.object_id = b.object_id + 1 AND a.flags + b.flags = 1
+SELECT n FROM (SELECT flags, object_id * (flags * 5) AS n FROM object) s WHERE flags IN (SELECT visit_id FROM visit WHERE visit_id < 2)
+=SELECT object_id * (flags * 5) FROM object WHERE flags < 2
+SELECT s.n, t.m FROM (SELECT visit_id, COALESCE(CAST(visit_id || '' AS INTEGER), 0) AS n FROM visit) s FULL JOIN (SELECT k, COALESCE(CAST(k || '' AS INTEGER), 0) AS m FROM (VALUES (1), (99)) AS u (k)) t ON s.visit_id = t.k

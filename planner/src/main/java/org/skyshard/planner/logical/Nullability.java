@@ -44,7 +44,8 @@ public final class Nullability {
         return propagatesNull(condition, columns);
     }
 
-    private static boolean propagatesNull(Scalar value, Collection<Column> columns) {
+    /** Returns true if the value is NULL whenever all of the columns are. */
+    public static boolean propagatesNull(Scalar value, Collection<Column> columns) {
         return switch (value) {
             case Column column -> columns.contains(column);
             case Constant _ -> false;

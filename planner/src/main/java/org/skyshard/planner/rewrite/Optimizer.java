@@ -26,7 +26,7 @@ public final class Optimizer {
     /** Returns an equivalent relation with exactly these columns, in order. */
     public Relation optimize(Relation root, List<Column> columns) {
         Set<Column> required = new HashSet<>(columns);
-        Relation relation = PredicatePushdown.rewrite(Determinism.inlineUnshared(root));
+        Relation relation = PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
         relation = new JoinOrdering(estimator, options, overlapDegrees).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
