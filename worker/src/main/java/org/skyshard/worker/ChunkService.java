@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.rpc.RpcErrors;
-import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
@@ -56,9 +55,9 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            convoys.yieldChunks(
-                    request.getManifestHash(), UnitSets.decode(request.getChunks()), request.getSuccessorId());
-            return YieldResponse.getDefaultInstance();
+            return YieldResponse.newBuilder()
+                    .setChunkCount(convoys.yieldChunks(request))
+                    .build();
         });
     }
 

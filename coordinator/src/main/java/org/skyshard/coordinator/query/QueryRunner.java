@@ -19,6 +19,7 @@ import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
@@ -43,6 +44,7 @@ public final class QueryRunner {
     private final AdmissionQueue admission;
     private final SchedulerSettings settings;
     private final ChunkSelector chunkSelector;
+    private final WorkerLoads workerLoads = new WorkerLoads();
     /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
     private final Semaphore scanStepPermits;
 
@@ -181,7 +183,7 @@ public final class QueryRunner {
         private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
             observer.handleAdmitted();
 
-            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor);
+            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor, workerLoads);
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),

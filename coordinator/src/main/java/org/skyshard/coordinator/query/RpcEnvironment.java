@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.query;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.StatusException;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.Task;
+import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -33,9 +35,11 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final NodeRuntime runtime;
     private final NodeHealth health;
     private final TaskExecutor localExecutor;
+    private final WorkerLoads workerLoads;
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
-    RpcEnvironment(NodeRuntime runtime, NodeHealth health, TaskExecutor localExecutor) {
+    RpcEnvironment(NodeRuntime runtime, NodeHealth health, TaskExecutor localExecutor, WorkerLoads workerLoads) {
+        this.workerLoads = workerLoads;
         this.runtime = runtime;
         this.health = health;
         this.localExecutor = localExecutor;
@@ -137,12 +141,34 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public void requestYield(String workerId, YieldRequest request) {
-        health.findReachableNode(workerId).ifPresent(node -> {
-            var _ = ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(node, Lane.BULK))
-                    .withDeadlineAfter(2, TimeUnit.SECONDS)
-                    .yieldChunks(request);
+    public void requestYield(List<String> workerIds, YieldRequest request) {
+        Thread.startVirtualThread(() -> {
+            for (String workerId : workerIds) {
+                if (tryYield(workerId, request)) {
+                    return;
+                }
+            }
         });
+    }
+
+    private boolean tryYield(String workerId, YieldRequest request) {
+        Optional<NodeInfo> node = health.findReachableNode(workerId);
+        try {
+            return node.isPresent()
+                    && ChunkServiceGrpc.newBlockingV2Stub(runtime.getChannels().getChannel(node.get(), Lane.BULK))
+                                    .withDeadlineAfter(1, TimeUnit.SECONDS)
+                                    .yieldChunks(request)
+                                    .getChunkCount()
+                            > 0;
+        } catch (StatusException _) {
+            // The worker's own tasks report its failure.
+            return false;
+        }
+    }
+
+    @Override
+    public WorkerLoads getWorkerLoads() {
+        return workerLoads;
     }
 
     private final class TaskCall implements ClientResponseObserver<TaskRequest, TaskEvent> {

@@ -32,6 +32,7 @@ public final class QueryExecution {
     private final List<StageExecution> stages = new ArrayList<>();
     private final ExecutionCounters counters = new ExecutionCounters();
     private final TaskDispatcher dispatcher;
+    private final ChunkBalancer balancer;
     private final long startNanos;
     private long ledgerVersion;
     private long advanceNanos;
@@ -48,6 +49,7 @@ public final class QueryExecution {
         this.startNanos = environment.getNanos();
         this.advanceNanos = startNanos;
         this.dispatcher = new TaskDispatcher(query, settings, environment, counters);
+        this.balancer = new ChunkBalancer(query, environment);
         for (Stage stage : query.plan().getStagesList()) {
             StageExecution execution = new StageExecution(stages.size(), stage, getPlannedUnits(stages.size(), stage));
             for (int inputId : Stages.getInputStages(stage)) {
@@ -137,9 +139,7 @@ public final class QueryExecution {
         if (event.getLast() && task.active) {
             stage.removeTask(task);
         }
-        if (event.getIdle() && stage.isChunkStage() && !query.interactive()) {
-            dispatcher.requestYields(stage, task.getNodeId());
-        }
+        balancer.handleEvent(task, event);
         // An assignment visits all tasks and missing units, so a scan reassigns units only in advance().
         if ((event.getKindCase() != TaskEvent.KindCase.KIND_NOT_SET || event.getLast())
                 && (query.interactive() || stage.isComplete())) {

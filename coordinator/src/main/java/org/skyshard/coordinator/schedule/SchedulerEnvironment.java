@@ -48,6 +48,8 @@ public interface SchedulerEnvironment {
      */
     Runnable startTask(Task task, TaskRequest request);
 
-    /** Sends the request without waiting for, or depending on, its effect. */
-    void requestYield(String workerId, YieldRequest request);
+    /** Sends the request to one worker after another until one yields a chunk. Nothing depends on its effect. */
+    void requestYield(List<String> workerIds, YieldRequest request);
+
+    WorkerLoads getWorkerLoads();
 }

@@ -14,6 +14,7 @@ public final class Task {
     boolean active = true;
     boolean reportedSlow;
     boolean hedged;
+    boolean reportedBacklog;
     long eventNanos;
     long progressCount = -1;
     long progressNanos;

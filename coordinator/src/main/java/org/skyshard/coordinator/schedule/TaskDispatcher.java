@@ -1,14 +1,8 @@
 package org.skyshard.coordinator.schedule;
 
-import com.google.common.collect.Comparators;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
-import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.YieldRequest;
 
 /** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
 final class TaskDispatcher {
@@ -16,8 +10,7 @@ final class TaskDispatcher {
     private static final int PROBED_CHUNK_COUNT = 4;
 
     private static final int MAXIMUM_INTERACTIVE_CHUNK_COUNT = 64;
-    private static final long MINIMUM_YIELD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int YIELD_REQUEST_COUNT = 3;
+
     private static final int RETRIES_PER_GRACE_PERIOD = 60;
 
     private final QuerySpecification query;
@@ -144,34 +137,15 @@ final class TaskDispatcher {
         }
     }
 
-    /** Asks the idle worker's peers that are furthest behind to yield chunks that it also holds. */
-    void requestYields(StageExecution stage, String idleWorkerId) {
-        if (stage.tasks.stream().allMatch(task -> environment.getNanos() - task.startNanos < MINIMUM_YIELD_AGE_NANOS)) {
-            return;
-        }
-        RoaringBitmap heldChunks = assigner.getUsableChunks(stage, idleWorkerId);
-        List<Task> tasks = stage.tasks.stream()
-                .filter(task -> !task.getNodeId().equals(idleWorkerId)
-                        && RoaringBitmap.intersects(task.remainingUnits, heldChunks))
-                .collect(Comparators.greatest(
-                        YIELD_REQUEST_COUNT, Comparator.comparingInt(task -> task.remainingUnits.getCardinality())));
-        for (Task task : tasks) {
-            environment.requestYield(
-                    task.getNodeId(),
-                    YieldRequest.newBuilder()
-                            .setManifestHash(query.manifestHash())
-                            .setSuccessorId(idleWorkerId)
-                            .setChunks(UnitSets.encode(RoaringBitmap.and(task.remainingUnits, heldChunks)))
-                            .build());
-        }
-    }
-
     /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
     void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
         RoaringBitmap transferred = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, successorId));
         if (environment.isReachable(successorId) && !transferred.isEmpty()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);
+            transferred.forEach((int chunk) -> environment
+                    .getWorkerLoads()
+                    .recordTransfer(query.manifestHash(), chunk, successorId, environment.getNanos()));
             startTasks(stage, Map.of(successorId, transferred));
         }
     }

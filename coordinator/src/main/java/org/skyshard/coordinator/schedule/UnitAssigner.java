@@ -11,7 +11,9 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
-/** Chooses a node for each unit. A chunk goes to its first reachable replica, so that all queries share its reads. */
+/**
+ * Chooses a node for each unit. A chunk goes to its first reachable replica, or to the one that recently took it over, so that all queries share its reads.
+ */
 final class UnitAssigner {
     /** A single-unit stage with a larger input runs on a worker, to keep the coordinator free for lookups. */
     private static final long MAXIMUM_LOCAL_INPUT_BYTES = 8 << 20;
@@ -33,10 +35,8 @@ final class UnitAssigner {
         Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
-        // A consumer connects to every producer. All queries draw their consumers from the same few workers, so that
-        // the
-        // connections are reused and do not become a full mesh. Those are evenly spaced, since adjacent IDs share a
-        // machine.
+        // All queries draw their consumers from the same few workers, so that connections to producers are reused.
+        // Those are evenly spaced, since adjacent IDs share a machine.
         int stride = Integer.highestOneBit(Math.max(
                 1,
                 candidates.size()
@@ -45,7 +45,7 @@ final class UnitAssigner {
         int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
-                    ? findNode(stage, unit, query.replicas().getWorkers(unit), 0, isAllowed)
+                    ? findReplica(stage, unit, isAllowed)
                     : findNode(stage, unit, candidates, (offset + unit) % consumerCount * stride, isAllowed);
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
@@ -72,6 +72,19 @@ final class UnitAssigner {
                 .flatMap(input -> input.getLedger().getPartials().stream())
                 .mapToLong(Partial::getByteCount)
                 .sum();
+    }
+
+    private @Nullable String findReplica(StageExecution stage, int chunk, Predicate<String> isAllowed) {
+        List<String> replicas = query.replicas().getWorkers(chunk);
+        String successorId = query.interactive()
+                ? null
+                : environment.getWorkerLoads().findSuccessor(query.manifestHash(), chunk, environment.getNanos());
+        return findNode(
+                stage,
+                chunk,
+                replicas,
+                successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId)),
+                isAllowed);
     }
 
     private @Nullable String findNode(

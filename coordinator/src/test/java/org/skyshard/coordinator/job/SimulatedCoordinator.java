@@ -15,6 +15,7 @@ import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.coordinator.schedule.Task;
+import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -25,6 +26,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     final QueryExecution execution;
     boolean running = true;
     long pausedUntil;
+    private final WorkerLoads workerLoads = new WorkerLoads();
     private final Simulation simulation;
     private final JobLease lease;
     private final SimulatedWorker localExecutor;
@@ -110,8 +112,14 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     }
 
     @Override
-    public void requestYield(String workerId, YieldRequest request) {
-        simulation.clock.schedule(5, () -> simulation.workers.get(workerId).yieldChunks(request));
+    public void requestYield(List<String> workerIds, YieldRequest request) {
+        workerIds.forEach(workerId -> simulation.clock.schedule(
+                5, () -> simulation.workers.get(workerId).yieldChunks(request)));
+    }
+
+    @Override
+    public WorkerLoads getWorkerLoads() {
+        return workerLoads;
     }
 
     @Override

@@ -102,7 +102,7 @@ final class SimulatedWorker {
             }
             progressCount++;
             if (pendingUnits.isEmpty()) {
-                finish(TaskEvent.newBuilder().setIdle(true));
+                finish(TaskEvent.newBuilder().setRequestsChunks(true).setBacklogNanos(0));
             } else if (request.getInputsCount() == 0) {
                 scanChunks();
             } else {

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
@@ -47,6 +48,7 @@ public final class RunningTask implements FragmentContext {
     private volatile long eventNanos = startNanos;
     private Runnable stopListener = () -> {};
     private volatile @Nullable Runnable overrunListener;
+    private volatile @Nullable LongSupplier backlogNanos;
     private long inlineByteLimit;
     /** An interactive task has one thread. */
     private long cpuBaselineNanos = -1;
@@ -138,8 +140,8 @@ public final class RunningTask implements FragmentContext {
         }
     }
 
-    public void finish(boolean nodeIdle) {
-        stop(TaskEvent.newBuilder().setIdle(nodeIdle));
+    public void finish(boolean requestsChunks) {
+        stop(TaskEvent.newBuilder().setRequestsChunks(requestsChunks));
         executor.removeTask(this);
         executor.scopes.removeTask(scope, fencing);
     }
@@ -169,6 +171,11 @@ public final class RunningTask implements FragmentContext {
      */
     public void stopOnSliceOverrun(Runnable newListener) {
         overrunListener = newListener;
+    }
+
+    /** Adds the worker's backlog to all further events. The supplier must not block. */
+    public void reportBacklog(LongSupplier newBacklogNanos) {
+        backlogNanos = newBacklogNanos;
     }
 
     public boolean isStopped() {
@@ -211,6 +218,10 @@ public final class RunningTask implements FragmentContext {
     private synchronized void sendEvent(TaskEvent.Builder event) {
         if (!stopped) {
             eventNanos = System.nanoTime();
+            LongSupplier backlog = backlogNanos;
+            if (backlog != null) {
+                event.setBacklogNanos(backlog.getAsLong());
+            }
             long progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
             listener.accept(event.setProgressCount(progressCount).build());
         }

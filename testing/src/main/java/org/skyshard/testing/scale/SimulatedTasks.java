@@ -85,11 +85,13 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         }
     }
 
-    synchronized void yieldChunks(YieldRequest request) {
+    synchronized int yieldChunks(YieldRequest request) {
         RoaringBitmap candidates = UnitSets.decode(request.getChunks());
-        scans.stream()
+        return scans.stream()
                 .filter(scan -> !scan.call.isCancelled())
-                .forEach(scan -> scan.yieldChunks(candidates, request.getSuccessorId()));
+                .mapToInt(scan -> scan.yieldChunks(candidates, request.getSuccessorId()))
+                .max()
+                .orElse(0);
     }
 
     private Partial createPartial(TaskRequest request, SyntheticOutput output, int[] chunks, long inlineByteLimit) {
@@ -164,8 +166,8 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             return (int) Math.min(chunks.length, (nanos - startNanos) * relativeSpeed / fleet.getNanosPerChunk());
         }
 
-        /** Returns to the owner at most half of the chunks that the scan has not begun. */
-        void yieldChunks(RoaringBitmap candidates, String successorId) {
+        /** Returns to the owner at most half of the chunks that the scan has not begun, and returns their count. */
+        int yieldChunks(RoaringBitmap candidates, String successorId) {
             int begunCount = Math.min(chunks.length, countScannedChunks(System.nanoTime()) + 1);
             RoaringBitmap yielded = RoaringBitmap.bitmapOf(Arrays.stream(chunks, begunCount, chunks.length)
                     .filter(candidates::contains)
@@ -182,6 +184,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
                                         .setUnits(UnitSets.encode(yielded))
                                         .setSuccessorId(successorId)));
             }
+            return yielded.getCardinality();
         }
 
         /** Returns true if the task has ended. */
@@ -202,7 +205,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
                 sendEvent("heartbeats", TaskEvent.newBuilder());
             }
             if (finished) {
-                sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true).setIdle(scans.size() == 1));
+                sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true).setRequestsChunks(scans.size() == 1));
                 call.onCompleted();
             }
             return finished;
@@ -211,7 +214,11 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         private void sendEvent(String counterName, TaskEvent.Builder event) {
             eventNanos = System.nanoTime();
             fleet.getCounters().getCounter(counterName).increment();
-            call.onNext(event.setProgressCount(eventNanos).build());
+            long backlogNanos = Math.round(
+                    (chunks.length - countScannedChunks(eventNanos)) * fleet.getNanosPerChunk() / relativeSpeed);
+            call.onNext(event.setProgressCount(eventNanos)
+                    .setBacklogNanos(backlogNanos)
+                    .build());
         }
     }
 }

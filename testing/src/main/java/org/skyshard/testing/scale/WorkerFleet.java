@@ -171,8 +171,11 @@ final class WorkerFleet implements AutoCloseable {
 
         @Override
         public void yieldChunks(YieldRequest request, StreamObserver<YieldResponse> observer) {
-            tasks.yieldChunks(request);
-            RpcErrors.sendResponse(observer, YieldResponse::getDefaultInstance);
+            RpcErrors.sendResponse(
+                    observer,
+                    () -> YieldResponse.newBuilder()
+                            .setChunkCount(tasks.yieldChunks(request))
+                            .build());
         }
     }
 

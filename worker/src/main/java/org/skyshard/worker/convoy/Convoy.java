@@ -1,5 +1,6 @@
 package org.skyshard.worker.convoy;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.Backlogs;
 import org.skyshard.executor.SharedScan;
 
 /**
@@ -26,8 +28,7 @@ final class Convoy {
 
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MINIMUM_GATHERED_TASK_COUNT = 3;
-    /** A shorter backlog finishes before another worker could attach to it. */
-    private static final long MINIMUM_YIELD_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int AVERAGED_VISIT_COUNT = 16;
 
     /** A shorter load does not wait for a disk, and costs little more than its handoff to a loader thread. */
     private static final long CACHED_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -59,6 +60,7 @@ final class Convoy {
     private int nextChunk;
     private long finishNanos = System.nanoTime();
     private double nanosPerVisit;
+    private int finishedVisitCount;
     private final long creationNanos = System.nanoTime();
     private long arrivalNanos;
 
@@ -75,10 +77,11 @@ final class Convoy {
 
     /**
      * Returns how long to wait for more of a burst of tasks; not positive if reading should go on. Every chunk that is
-     * read before the last of them attaches has to be read again. A lone scan never waits.
+     * read before the last of them attaches has to be read again. A lone scan never waits, and neither does a
+     * pass over a cached parent table, which takes less time than the burst.
      */
     long getGatheringNanos() {
-        return tasks.size() < MINIMUM_GATHERED_TASK_COUNT
+        return tasks.size() < MINIMUM_GATHERED_TASK_COUNT || !key.readsChildren() && nanosPerLoad < CACHED_LOAD_NANOS
                 ? 0
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS)
                         - System.nanoTime();
@@ -135,6 +138,12 @@ final class Convoy {
         return visit;
     }
 
+    /** The wait is no part of a visit's duration. */
+    void finishGathering() {
+        gathering = false;
+        finishNanos = System.nanoTime();
+    }
+
     void finishLoad(long nanos) {
         loadingVisitCount--;
         nanosPerLoad += (nanos - nanosPerLoad) / 8;
@@ -144,7 +153,8 @@ final class Convoy {
         openVisitCount--;
         openByteCount -= visit.byteCount;
         long nanos = System.nanoTime();
-        nanosPerVisit += (nanos - finishNanos - nanosPerVisit) / 8;
+        finishedVisitCount = Math.min(finishedVisitCount + 1, AVERAGED_VISIT_COUNT);
+        nanosPerVisit += (nanos - finishNanos - nanosPerVisit) / finishedVisitCount;
         finishNanos = nanos;
     }
 
@@ -172,23 +182,41 @@ final class Convoy {
         return outlier ? costliest : null;
     }
 
-    /** Returns up to a quarter of the pending chunks: those among the candidates that the elevator would reach last. */
-    RoaringBitmap selectYieldedChunks(RoaringBitmap candidates) {
-        RoaringBitmap pending =
-                RoaringBitmap.or(tasks.stream().map(task -> task.pendingChunks).iterator());
+    /** Returns the time that the pending chunks take at the recent rate. */
+    long estimateBacklogNanos() {
+        int pendingCount = tasks.stream()
+                .mapToInt(task -> task.pendingChunks.getCardinality())
+                .max()
+                .orElse(0);
+        return Math.round(pendingCount * Math.max(nanosPerVisit, (double) (System.nanoTime() - finishNanos)));
+    }
+
+    /**
+     * Returns the pending candidates to give to a worker with the given backlog: a quarter of the pending chunks if it is
+     * idle, and fewer the closer the backlogs are. Chunks with the most riders go first, and then those that the elevator would reach last.
+     */
+    RoaringBitmap selectYieldedChunks(RoaringBitmap candidates, long successorBacklogNanos) {
+        long backlogNanos = estimateBacklogNanos();
         RoaringBitmap yielded = new RoaringBitmap();
-        int pendingCount = pending.getCardinality();
-        if (pendingCount * Math.max(nanosPerVisit, (double) (System.nanoTime() - finishNanos))
-                < MINIMUM_YIELD_BACKLOG_NANOS) {
-            return yielded;
-        }
-        pending.and(candidates);
-        long chunk = nextChunk;
-        for (int count = Math.min(Math.ceilDiv(pendingCount, 4), pending.getCardinality()); count > 0; count--) {
-            chunk = chunk == 0 ? -1 : pending.previousValue((int) chunk - 1);
-            chunk = chunk < 0 ? pending.last() : chunk;
-            yielded.add((int) chunk);
+        if (Backlogs.justifiesTransfer(backlogNanos, successorBacklogNanos)) {
+            RoaringBitmap pending = RoaringBitmap.or(
+                    tasks.stream().map(task -> task.pendingChunks).iterator());
+            double excessShare = 1 - (double) successorBacklogNanos / backlogNanos;
+            RoaringBitmap.and(pending, candidates).stream()
+                    .mapToObj(chunk ->
+                            new YieldCandidate(chunk, countRiders(chunk), Integer.toUnsignedLong(chunk - nextChunk)))
+                    .collect(Comparators.greatest(
+                            (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4),
+                            Comparator.comparingLong(YieldCandidate::riderCount)
+                                    .thenComparingLong(YieldCandidate::distance)))
+                    .forEach(candidate -> yielded.add(candidate.chunk()));
         }
         return yielded;
     }
+
+    private long countRiders(int chunk) {
+        return tasks.stream().filter(task -> task.pendingChunks.contains(chunk)).count();
+    }
+
+    private record YieldCandidate(int chunk, long riderCount, long distance) {}
 }

@@ -1,10 +1,11 @@
 package org.skyshard.worker.convoy;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Condition;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.Fragment;
@@ -36,7 +39,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final SchedulerLock lock = new SchedulerLock(backgroundThreads);
     private final Condition workAvailable = lock.createCondition();
     private final ExecutorService scanThreads;
-    private final TaskCompleter completer = new TaskCompleter(this::isIdle);
+    private final WorkerBacklog backlog = new WorkerBacklog();
+    private final TaskCompleter completer = new TaskCompleter(backlog);
+    /** The steps that seal closed partials. They go before slices, since an owner waits for them. */
+    private final Queue<Runnable> sealingSteps = new ArrayDeque<>();
+
     private double virtualNanos;
     private int unsharedConvoyCount;
 
@@ -58,6 +65,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     public void attach(RunningTask running, Fragment fragment, ChunkLoader loader) {
         ScanTask task = new ScanTask(running, fragment, loader);
         String sliceTable = task.stage.getSliceTable();
+        running.reportBacklog(backlog::getNanos);
         lock.runLocked(() -> joinConvoy(
                 task,
                 new Convoy.Key(
@@ -68,19 +76,24 @@ public final class ConvoyScheduler implements AutoCloseable {
         running.setStopListener(() -> lock.runLocked(() -> detach(task)));
     }
 
-    /** Gives up, for all queries together, some of the chunks of which the successor has a replica. */
-    public void yieldChunks(String manifestHash, RoaringBitmap candidates, String successorId) {
+    /** Gives up, for all queries together, some of the chunks of which the successor has a replica, and returns their count. */
+    public int yieldChunks(YieldRequest request) {
+        RoaringBitmap candidates = UnitSets.decode(request.getChunks());
+        RoaringBitmap yielded = new RoaringBitmap();
         lock.runLocked(() -> {
             for (Convoy convoy : List.copyOf(convoys.values())) {
-                if (convoy.key.manifestHash().equals(manifestHash)) {
-                    RoaringBitmap chunks = convoy.selectYieldedChunks(candidates);
-                    counters.yieldedChunks().add(chunks.getCardinality());
-                    List.copyOf(convoy.tasks)
-                            .forEach(task ->
-                                    yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), successorId));
+                if (convoy.key.manifestHash().equals(request.getManifestHash())) {
+                    RoaringBitmap chunks = convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos());
+                    yielded.or(chunks);
+                    for (ScanTask task : List.copyOf(convoy.tasks)) {
+                        yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId());
+                    }
                 }
             }
+            backlog.update(convoys.values());
         });
+        counters.yieldedChunks().add(yielded.getCardinality());
+        return yielded.getCardinality();
     }
 
     private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId) {
@@ -111,9 +124,12 @@ public final class ConvoyScheduler implements AutoCloseable {
         task.convoy = null;
         convoy.tasks.remove(task);
         removeIfUnused(convoy);
+        if (convoy.tasks.isEmpty()) {
+            backlog.update(convoys.values());
+        }
         OpenPartial partial = task.closePartial();
         if (partial != null) {
-            lock.executeAfterRelease(() -> completer.sealPartial(partial));
+            scheduleSealing(partial);
         }
         if (task.referenceCount.decrementAndGet() == 0) {
             lock.executeAfterRelease(() -> completer.finishTask(task));
@@ -157,7 +173,7 @@ public final class ConvoyScheduler implements AutoCloseable {
             lock.executeAfterRelease(() -> {
                 LockSupport.parkNanos(delayNanos);
                 lock.runLocked(() -> {
-                    convoy.gathering = false;
+                    convoy.finishGathering();
                     beginVisits(convoy);
                 });
             });
@@ -201,23 +217,30 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
     }
 
-    /** Waits for a slice to execute, or for a cached chunk to load. */
+    /** Waits for a partial to seal, a slice to execute or a cached chunk to load. */
     private Runnable takeWork(SliceRunner runner) throws InterruptedException {
         lock.acquire();
         try {
-            Convoy convoy = selectConvoy();
-            while (convoy == null) {
+            Runnable work = pollWork(runner);
+            while (work == null) {
                 workAvailable.await();
-                convoy = selectConvoy();
+                work = pollWork(runner);
             }
-            Runnable work = convoy.readyVisits.isEmpty() ? beginVisit(convoy) : beginSlice(convoy, runner);
-            if (selectConvoy() != null) {
+            if (!sealingSteps.isEmpty() || selectConvoy() != null) {
                 workAvailable.signal();
             }
             return work;
         } finally {
             lock.release();
         }
+    }
+
+    private @Nullable Runnable pollWork(SliceRunner runner) {
+        Convoy convoy = sealingSteps.isEmpty() ? selectConvoy() : null;
+        if (convoy == null) {
+            return sealingSteps.poll();
+        }
+        return convoy.readyVisits.isEmpty() ? beginVisit(convoy) : beginSlice(convoy, runner);
     }
 
     private @Nullable Convoy selectConvoy() {
@@ -281,7 +304,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 completer.returnChunks(rider.task, RoaringBitmap.bitmapOf(visit.chunk), failure, "");
             }
         }
-        List<OpenPartial> completePartials = new ArrayList<>();
+
         lock.runLocked(() -> {
             for (OpenPartial rider : visit.riders) {
                 if (failure != null) {
@@ -290,7 +313,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 }
                 rider.closed |= rider.invalid || rider.task.isSealDue(rider);
                 if (--rider.unfinishedVisitCount == 0 && rider.closed) {
-                    completePartials.add(rider);
+                    scheduleSealing(rider);
                 }
             }
             Convoy convoy = visit.convoy;
@@ -298,8 +321,8 @@ public final class ConvoyScheduler implements AutoCloseable {
             splitOffOutlier(convoy);
             beginVisits(convoy);
             removeIfUnused(convoy);
+            backlog.update(convoys.values());
         });
-        completePartials.forEach(completer::sealPartial);
     }
 
     private void splitOffOutlier(Convoy convoy) {
@@ -313,13 +336,9 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
     }
 
-    private boolean isIdle() {
-        lock.acquire();
-        try {
-            return convoys.values().stream().allMatch(convoy -> convoy.tasks.isEmpty());
-        } finally {
-            lock.release();
-        }
+    private void scheduleSealing(OpenPartial partial) {
+        sealingSteps.addAll(completer.createSealingSteps(partial));
+        workAvailable.signal();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.skyshard.worker.convoy;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -43,21 +46,7 @@ final class OpenPartial {
         return instance;
     }
 
-    void flush() {
-        for (FragmentInstance instance : instances) {
-            if (instance != null) {
-                instance.flush();
-            }
-        }
-    }
-
-    /** Frees the operators, and the payload unless it was sealed. */
-    void close() {
-        for (FragmentInstance instance : instances) {
-            if (instance != null) {
-                instance.close();
-            }
-        }
-        writer.close();
+    List<FragmentInstance> getInstances() {
+        return Arrays.stream(instances).filter(Objects::nonNull).toList();
     }
 }

@@ -1,32 +1,64 @@
 package org.skyshard.worker.convoy;
 
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.executor.FragmentInstance;
 
-/** Reports the outcome of each chunk to the query's owner. Each call consumes one reference to the task. */
+/** Reports the outcome of each chunk to the query's owner. Each report consumes one reference to the task. */
 final class TaskCompleter {
-    private final BooleanSupplier isWorkerIdle;
+    private final WorkerBacklog backlog;
 
-    TaskCompleter(BooleanSupplier isWorkerIdle) {
-        this.isWorkerIdle = isWorkerIdle;
+    TaskCompleter(WorkerBacklog backlog) {
+        this.backlog = backlog;
     }
 
-    /** Sends a closed partial whose visits have all finished, or returns its chunks if its state is invalid. */
-    void sealPartial(OpenPartial partial) {
+    /**
+     * Returns the steps that seal a closed partial whose visits have all finished: one for each fragment instance. They may run
+     * at once on any threads.
+     */
+    List<Runnable> createSealingSteps(OpenPartial partial) {
+        List<FragmentInstance> instances = partial.getInstances();
+        if (instances.isEmpty()) {
+            return List.of(() -> sendPartial(partial));
+        }
+        AtomicInteger remainingCount = new AtomicInteger(instances.size());
+        return instances.stream()
+                .<Runnable>map(instance -> () -> {
+                    flushInstance(partial, instance);
+                    if (remainingCount.decrementAndGet() == 0) {
+                        sendPartial(partial);
+                    }
+                })
+                .toList();
+    }
+
+    private static void flushInstance(OpenPartial partial, FragmentInstance instance) {
+        try (instance) {
+            if (!partial.invalid && !partial.task.running.isStopped()) {
+                instance.flush();
+            }
+        } catch (RuntimeException | Error e) {
+            partial.task.running.fail(e);
+        }
+    }
+
+    /** Returns the partial's chunks instead if its state is invalid. */
+    private void sendPartial(OpenPartial partial) {
         ScanTask task = partial.task;
         try {
             if (partial.invalid) {
                 task.running.returnUnits(partial.chunks, null, "");
             } else if (!task.running.isStopped() && !partial.chunks.isEmpty()) {
-                partial.flush();
+
                 task.running.sendPartial(partial.writer, partial.chunks, partial.executionNanos.get());
             }
         } catch (RuntimeException | Error e) {
             task.running.fail(e);
         } finally {
-            partial.close();
+            partial.writer.close();
             releaseReference(task);
         }
     }
@@ -38,7 +70,7 @@ final class TaskCompleter {
 
     void finishTask(ScanTask task) {
         task.fragment.close();
-        task.running.finish(isWorkerIdle.getAsBoolean());
+        task.running.finish(backlog.tryRequestChunks());
     }
 
     private void releaseReference(ScanTask task) {

@@ -1,0 +1,72 @@
+package org.skyshard.coordinator.schedule;
+
+import com.google.common.collect.Comparators;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.Backlogs;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.YieldRequest;
+
+/** Finds the peers from which a worker with a short backlog should take chunks. */
+final class ChunkBalancer {
+    private static final int MAXIMUM_ASKED_PEER_COUNT = 8;
+
+    private final QuerySpecification query;
+    private final SchedulerEnvironment environment;
+
+    ChunkBalancer(QuerySpecification query, SchedulerEnvironment environment) {
+        this.query = query;
+        this.environment = environment;
+    }
+
+    void handleEvent(Task task, TaskEvent event) {
+        if (event.hasBacklogNanos()) {
+            task.reportedBacklog = true;
+            environment.getWorkerLoads().recordBacklog(task.getNodeId(), event.getBacklogNanos(), task.eventNanos);
+        }
+        if (event.getRequestsChunks()) {
+            requestChunks(task.stage, task.getNodeId(), event.getBacklogNanos());
+        }
+    }
+
+    private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {
+        RoaringBitmap heldChunks =
+                stage.failures.removeFailedUnits(workerId, query.replicas().getChunks(workerId));
+        List<String> peerIds = estimatePeerBacklogs(stage, heldChunks).entrySet().stream()
+                .filter(peer ->
+                        !peer.getKey().equals(workerId) && Backlogs.justifiesTransfer(peer.getValue(), backlogNanos))
+                .collect(Comparators.greatest(MAXIMUM_ASKED_PEER_COUNT, Map.Entry.<String, Long>comparingByValue()))
+                .stream()
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!peerIds.isEmpty()) {
+            environment.requestYield(
+                    peerIds,
+                    YieldRequest.newBuilder()
+                            .setManifestHash(query.manifestHash())
+                            .setSuccessorId(workerId)
+                            .setSuccessorBacklogNanos(backlogNanos)
+                            .setChunks(UnitSets.encode(heldChunks))
+                            .build());
+        }
+    }
+
+    /** A task that has reported no backlog yet is assumed to be half finished. */
+    private Map<String, Long> estimatePeerBacklogs(StageExecution stage, RoaringBitmap heldChunks) {
+        long nanos = environment.getNanos();
+        Map<String, Long> backlogs = new HashMap<>();
+        heldChunks.forEach((int chunk) -> query.replicas()
+                .getWorkers(chunk)
+                .forEach(peerId -> backlogs.computeIfAbsent(
+                        peerId, _ -> environment.getWorkerLoads().estimateBacklogNanos(peerId, nanos))));
+        for (Task task : stage.tasks) {
+            if (!task.reportedBacklog) {
+                backlogs.computeIfPresent(task.getNodeId(), (_, backlog) -> Math.max(backlog, nanos - task.startNanos));
+            }
+        }
+        return backlogs;
+    }
+}

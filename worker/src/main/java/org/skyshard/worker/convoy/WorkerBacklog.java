@@ -1,0 +1,44 @@
+package org.skyshard.worker.convoy;
+
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+
+/** The time that a worker needs for its pending chunks, and the rate at which it asks for more. Thread-safe. */
+final class WorkerBacklog {
+    private static final long MINIMUM_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int REQUESTS_PER_BACKLOG = 4;
+
+    private volatile long nanos;
+    private long requestNanos = System.nanoTime();
+    private long idleCount;
+    private long requestedIdleCount;
+
+    /** Requires the scheduler's lock. */
+    synchronized void update(Collection<Convoy> convoys) {
+        long longestNanos = 0;
+        for (Convoy convoy : convoys) {
+            longestNanos = Math.max(longestNanos, convoy.estimateBacklogNanos());
+        }
+        idleCount += longestNanos == 0 && nanos != 0 ? 1 : 0;
+        nanos = longestNanos;
+    }
+
+    long getNanos() {
+        return nanos;
+    }
+
+    /**
+     * Returns true if the task that is ending should ask for chunks. Of many tasks that end together only one does, since
+     * each request moves chunks for all queries.
+     */
+    synchronized boolean tryRequestChunks() {
+        long now = System.nanoTime();
+        boolean due = idleCount != requestedIdleCount
+                || now - requestNanos > Math.max(MINIMUM_REQUEST_INTERVAL_NANOS, nanos / REQUESTS_PER_BACKLOG);
+        if (due) {
+            requestNanos = now;
+            requestedIdleCount = idleCount;
+        }
+        return due;
+    }
+}
