@@ -33,6 +33,8 @@
           <importPaths>
             <importPath>${project.basedir}/../exchange/src/main/protobuf</importPath>
             <importPath>${project.basedir}/../cluster/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../ingest/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../storage/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

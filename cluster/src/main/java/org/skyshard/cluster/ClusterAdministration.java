@@ -2,11 +2,16 @@ package org.skyshard.cluster;
 
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.membership.OnDemandMembership;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.proto.DrainProgress;
+import org.skyshard.cluster.proto.DrainRequest;
+import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
@@ -49,6 +54,25 @@ public final class ClusterAdministration implements AutoCloseable {
     /** Starts or stops moving all replicas off a worker. */
     public void setDraining(String workerId, boolean draining) {
         new CatalogStore(metadata).setDraining(workerId, draining);
+    }
+
+    /** Returns the number of jobs with files on a draining worker, or nothing until every coordinator has counted its share. */
+    public OptionalInt countJobsOnWorker(String workerId) {
+        List<NodeInfo> coordinators = membership.getCoordinators();
+        List<DrainProgress> shares = Concurrency.mapInParallel(coordinators, coordinator -> {
+            try {
+                return DrainServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
+                        .withDeadlineAfter(Duration.ofSeconds(5))
+                        .getDrainProgress(
+                                DrainRequest.newBuilder().setWorkerId(workerId).build());
+            } catch (StatusRuntimeException _) {
+                return DrainProgress.getDefaultInstance();
+            }
+        });
+        return !shares.isEmpty() && shares.stream().allMatch(share -> share.getCoordinatorCount() == shares.size())
+                ? OptionalInt.of(
+                        shares.stream().mapToInt(DrainProgress::getJobCount).sum())
+                : OptionalInt.empty();
     }
 
     @Override

@@ -113,7 +113,14 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         if (reconciler != null) {
             reconciler.awaitFirstPass(INITIAL_REPAIR_TIMEOUT);
         }
-        registration = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
+        NodeRegistration created = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
+        registration = created;
+        if (configuration.role() == NodeRole.WORKER) {
+            resources.push(new DiskWatchdog(
+                    configuration.dataDirectory(),
+                    configuration.settings().getDuration("disk.timeout", Duration.ofSeconds(60)),
+                    created::setSuspended));
+        }
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
     }
 

@@ -11,6 +11,7 @@ public final class SettingNames {
             "admission.scan_slots",
             "admission.user_scan_slots",
             "disk.reserved_bytes",
+            "disk.timeout",
             "http.configuration",
             "http.url",
             "job.replication",

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.Terminal;
 import org.skyshard.cluster.ClusterAdministration;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Parameters;
         description = "Start, inspect and stop a local cluster; check and drain workers.",
         subcommands = StartCommand.class)
 public final class ClusterCommand {
+    private static final int MAXIMUM_IDLE_JOB_POLLS = 600;
+
     record NodeStatus(
             String id,
             String role,
@@ -120,7 +123,8 @@ public final class ClusterCommand {
 
     @Command(
             name = "drain",
-            description = "Move all replicas off a worker, live or dead, and wait until it holds none.")
+            description =
+                    "Move all replicas of releases and results off a worker, live or dead, and wait until it holds none.")
     void drainWorker(
             @Mixin ClusterAddress address,
             @Parameters(paramLabel = "WORKER", description = "The worker's ID.") String workerId,
@@ -130,7 +134,8 @@ public final class ClusterCommand {
             findWorker(administration.fetchReplicationReport(), workerId);
             administration.setDraining(workerId, true);
             if (!noWait) {
-                awaitDrain(administration, workerId);
+                awaitUnitMoves(administration, workerId);
+                awaitJobMoves(administration, workerId);
             }
             System.out.println(workerId + (noWait ? " is draining." : " holds no replica."));
         }
@@ -166,7 +171,29 @@ public final class ClusterCommand {
                 .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "the cluster has no worker " + workerId));
     }
 
-    private static void awaitDrain(ClusterAdministration administration, String workerId) {
+    /** Requires two successive counts of 0, because a job may have chosen the worker just before the drain began. */
+    private static void awaitJobMoves(ClusterAdministration administration, String workerId) {
+        int lastJobCount = -1;
+        for (int idlePollCount = 0; idlePollCount < MAXIMUM_IDLE_JOB_POLLS; idlePollCount++) {
+            OptionalInt jobCount = administration.countJobsOnWorker(workerId);
+            if (jobCount.isPresent()) {
+                if (jobCount.getAsInt() == 0 && lastJobCount == 0) {
+                    Terminal.showProgress("");
+                    return;
+                }
+                idlePollCount = jobCount.getAsInt() == lastJobCount ? idlePollCount : 0;
+                lastJobCount = jobCount.getAsInt();
+                Terminal.showProgress(lastJobCount + " jobs remain");
+            }
+            Concurrency.sleepFor(Duration.ofMillis(500));
+        }
+        throw new SkyshardException(
+                ErrorCode.CONFLICT,
+                workerId
+                        + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
+    }
+
+    private static void awaitUnitMoves(ClusterAdministration administration, String workerId) {
         int idlePollCount = 0;
         while (idlePollCount < 30) {
             Concurrency.sleepFor(Duration.ofSeconds(1));

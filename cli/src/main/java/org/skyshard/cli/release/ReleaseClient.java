@@ -98,7 +98,8 @@ public final class ReleaseClient implements AutoCloseable {
                 SkyshardException failure = SkyshardException.classify(e);
                 throw new SkyshardException(
                         failure.getCode(),
-                        failure.getMessage() + "; repeat the command, with any coordinator, to resume the load",
+                        failure.getMessage()
+                                + "; the load continues in the cluster: repeat the command, with any coordinator, to wait for it",
                         e);
             }
         }

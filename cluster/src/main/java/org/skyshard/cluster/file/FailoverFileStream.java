@@ -14,13 +14,15 @@ final class FailoverFileStream extends BulkInputStream {
     private final FileInfo file;
     private final Iterator<NodeInfo> holders;
     private final GrpcRemoteFiles remoteFiles;
+    private final Runnable damageListener;
     private final CRC32C checksum = new CRC32C();
     private final List<String> failures = new ArrayList<>();
     private @Nullable RemoteFileStream current;
     private String currentHolderId = "";
     private long position;
 
-    FailoverFileStream(FileInfo file, List<NodeInfo> holders, GrpcRemoteFiles remoteFiles) {
+    FailoverFileStream(FileInfo file, List<NodeInfo> holders, GrpcRemoteFiles remoteFiles, Runnable damageListener) {
+        this.damageListener = damageListener;
         this.file = file;
         this.holders = holders.iterator();
         this.remoteFiles = remoteFiles;
@@ -66,6 +68,9 @@ final class FailoverFileStream extends BulkInputStream {
             } catch (SkyshardException failure) {
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
+                }
+                if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                    damageListener.run();
                 }
                 failures.add(currentHolderId + ": " + failure.getMessage());
             }

@@ -2,6 +2,8 @@ package org.skyshard.cluster.file;
 
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.function.Consumer;
+import org.skyshard.cluster.Subscription;
 
 /**
  * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.
@@ -30,6 +32,9 @@ public interface ReplicatedFiles {
      * otherwise the caller stores the new one.
      */
     FileReference repairFile(FileReference reference, int replicaCount);
+
+    /** Calls {@code listener}, which must not block, with the name of a file whenever a read finds a replica damaged or missing. */
+    Subscription addDamageListener(Consumer<String> listener);
 
     /** Deletes a prefix on the live workers among {@code workerIds}; returns whether all of them confirmed it. */
     boolean deleteByPrefix(String prefix, Collection<String> workerIds);

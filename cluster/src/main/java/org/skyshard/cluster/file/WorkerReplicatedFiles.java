@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.membership.NodeRegistration;
@@ -43,6 +45,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private final Membership membership;
     private final MetadataStore metadata;
     private final Predicate<String> isDraining;
+    private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
     public WorkerReplicatedFiles(
             GrpcRemoteFiles remoteFiles, Membership membership, MetadataStore metadata, Predicate<String> isDraining) {
@@ -108,14 +111,21 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         if (repaired.holderIds().size() >= replicaCount) {
             return repaired;
         }
-        // Too few failure domains are live; the absent holders may return, so they are not forgotten.
-        return Set.copyOf(reference.holderIds()).containsAll(repaired.holderIds())
-                ? reference
-                : new FileReference(
-                        file,
-                        Stream.concat(repaired.holderIds().stream(), reference.holderIds().stream())
-                                .distinct()
-                                .toList());
+        // Too few failure domains are live; the absent holders may return, so only draining ones are forgotten.
+        List<String> formerIds = reference.holderIds().stream()
+                .filter(id -> repaired.holderIds().size() < 2 || !isDraining.test(id))
+                .toList();
+        return new FileReference(
+                file,
+                Stream.concat(formerIds.stream(), repaired.holderIds().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    @Override
+    public Subscription addDamageListener(Consumer<String> listener) {
+        damageListeners.add(listener);
+        return () -> damageListeners.remove(listener);
     }
 
     @Override
@@ -151,7 +161,12 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private FailoverFileStream openStream(FileReference reference) {
         List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
         Collections.shuffle(holders);
-        return new FailoverFileStream(reference.file(), holders, remoteFiles);
+        return new FailoverFileStream(
+                reference.file(),
+                holders,
+                remoteFiles,
+                () -> damageListeners.forEach(
+                        listener -> listener.accept(reference.file().name())));
     }
 
     private List<NodeInfo> findLiveNodes(Collection<String> nodeIds) {

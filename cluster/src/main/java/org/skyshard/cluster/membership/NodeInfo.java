@@ -58,6 +58,11 @@ public record NodeInfo(
                 .build();
     }
 
+    /** Names this process, so that a restarted node takes over its own former work as any other would. */
+    public String getProcessName() {
+        return id + "@" + Long.toHexString(incarnation);
+    }
+
     /** Returns the gRPC address as {@code host:port}. */
     public String getAddress() {
         return HostAndPort.fromParts(host, rpcPort).toString();

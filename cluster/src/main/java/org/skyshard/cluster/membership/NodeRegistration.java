@@ -30,6 +30,7 @@ public final class NodeRegistration implements Subscription {
     private final BackgroundTask renewal;
     private final Subscription watch;
     private volatile Subscription entry;
+    private volatile boolean suspended;
 
     /** Returns once the node is registered. */
     public NodeRegistration(ZooKeeperStore store, NodeInfo node) {
@@ -67,6 +68,12 @@ public final class NodeRegistration implements Subscription {
         return store.readChildren(NODES_PATH).stream().map(NodeInfo::parseBytes).toList();
     }
 
+    /** Removes the entry in the background while {@code suspended} is true, and restores it afterwards. */
+    public void setSuspended(boolean suspended) {
+        this.suspended = suspended;
+        renewal.requestRun();
+    }
+
     @Override
     public void close() {
         watch.close();
@@ -87,9 +94,13 @@ public final class NodeRegistration implements Subscription {
     }
 
     private void renewEntry() {
-        entry = store.createEphemeral(
-                getPath(node.id()),
-                node.toMessage().toByteArray(),
-                data -> NodeInfo.parseBytes(data).incarnation() == node.incarnation());
+        if (!suspended) {
+            entry = store.createEphemeral(
+                    getPath(node.id()),
+                    node.toMessage().toByteArray(),
+                    data -> NodeInfo.parseBytes(data).incarnation() == node.incarnation());
+        } else if (readNode(store, node.id()).filter(node::equals).isPresent()) {
+            store.commit(new MetadataOperation.Delete(getPath(node.id()), MetadataOperation.ANY_VERSION));
+        }
     }
 }

@@ -1,11 +1,21 @@
 package org.skyshard.cluster.metadata;
 
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Concurrency;
@@ -23,6 +33,8 @@ import org.skyshard.common.SkyshardException;
 
 /** Calls the control service of the metadata members. Thread-safe. */
 public final class MemberClient implements AutoCloseable {
+    private static final Duration SELECTION_TIMEOUT = Duration.ofSeconds(1);
+
     private final List<MemberAddress> members;
     private final GrpcChannels channels;
 
@@ -40,6 +52,41 @@ public final class MemberClient implements AutoCloseable {
                 return MemberState.getDefaultInstance();
             }
         });
+    }
+
+    /**
+     * Returns the first member that reports an established quorum, or else any member that answers within a second. It
+     * uses no virtual thread, so that an overload does not delay it.
+     */
+    Optional<MemberAddress> findBestMember() {
+        CompletableFuture<MemberAddress> serving = new CompletableFuture<>();
+        Queue<MemberAddress> answering = new ConcurrentLinkedQueue<>();
+        for (MemberAddress member : members) {
+            Futures.addCallback(
+                    MemberServiceGrpc.newFutureStub(channels.getChannel(member.getNodeId(), member.getControlAddress()))
+                            .withExecutor(MoreExecutors.directExecutor())
+                            .withWaitForReady()
+                            .withDeadlineAfter(SELECTION_TIMEOUT)
+                            .awaitServing(EmptyMessage.getDefaultInstance()),
+                    new FutureCallback<>() {
+                        @Override
+                        public void onSuccess(@Nullable MemberState state) {
+                            answering.add(member);
+                            if (state != null && MetadataMember.isServing(state)) {
+                                serving.complete(member);
+                            }
+                        }
+
+                        @Override
+                        public void onFailure(Throwable failure) {}
+                    },
+                    MoreExecutors.directExecutor());
+        }
+        try {
+            return Optional.ofNullable(Uninterruptibles.getUninterruptibly(serving, SELECTION_TIMEOUT));
+        } catch (ExecutionException | TimeoutException _) {
+            return Optional.ofNullable(answering.peek());
+        }
     }
 
     /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */

@@ -4,6 +4,10 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.DirectoryLock;
@@ -29,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataMember.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SERVING_TIMEOUT = Duration.ofMillis(500);
     private static final Duration FORCE_DURATION = Duration.ofSeconds(30);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
 
@@ -43,6 +48,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile @Nullable EmbeddedZooKeeper zooKeeper;
     private volatile boolean catchingUp;
     private volatile long forcedUntilNanos = System.nanoTime();
+    private final Queue<CompletableFuture<Boolean>> servingWaiters = new ConcurrentLinkedQueue<>();
     private boolean oldDataDiscarded;
     private long lastLogNanos = System.nanoTime();
 
@@ -94,17 +100,19 @@ public final class MetadataMember implements AutoCloseable {
         directoryLock.close();
     }
 
-    private static boolean isServing(MemberState state) {
+    static boolean isServing(MemberState state) {
         return state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING
                 || state.getPhase() == MemberPhase.MEMBER_PHASE_FOLLOWING;
     }
 
     private void advanceState() {
+        servingWaiters.removeIf(CompletableFuture::isDone);
         try {
             EmbeddedZooKeeper running = zooKeeper;
             if (running == null) {
                 startIfAllowed();
             } else if (isServing(running.getState()) && running.isRunning()) {
+                servingWaiters.forEach(waiter -> waiter.complete(true));
                 if (!oldDataDiscarded) {
                     storage.discardOldData();
                     oldDataDiscarded = true;
@@ -170,6 +178,18 @@ public final class MetadataMember implements AutoCloseable {
         @Override
         public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
             RpcErrors.sendResponse(observer, MetadataMember.this::getState);
+        }
+
+        @Override
+        public void awaitServing(EmptyMessage request, StreamObserver<MemberState> observer) {
+            if (isServing()) {
+                getMemberState(request, observer);
+                return;
+            }
+            CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+            servingWaiters.add(waiter);
+            var _ = waiter.completeOnTimeout(false, SERVING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenRun(() -> getMemberState(request, observer));
         }
 
         @Override

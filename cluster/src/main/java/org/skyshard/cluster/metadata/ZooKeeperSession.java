@@ -38,6 +38,7 @@ final class ZooKeeperSession implements AutoCloseable {
     }
 
     private final String addresses;
+    private final MemberSelector selector;
     private final CuratorFramework curator;
     private final ForkJoinPool requestThreads =
             new ForkJoinPool(MAX_REQUEST_THREADS, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
@@ -49,7 +50,7 @@ final class ZooKeeperSession implements AutoCloseable {
             @Nullable NodeCredentials credentials,
             Consumer<ConnectionState> stateListener) {
         this.addresses = addresses;
-        MemberAddress.parseAddresses(addresses);
+        selector = new MemberSelector(MemberAddress.parseAddresses(addresses), credentials);
         ZKClientConfig configuration = new ZKClientConfig();
         configuration.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
         if (credentials != null) {
@@ -64,7 +65,8 @@ final class ZooKeeperSession implements AutoCloseable {
                 .sessionTimeoutMs((int) sessionTimeout.toMillis())
                 .connectionTimeoutMs((int) sessionTimeout.toMillis())
                 .retryPolicy(new RetryNTimes(0, 0))
-                .zkClientConfig(configuration)
+                .zookeeperFactory((connectString, timeoutMillis, watcher, _) ->
+                        new ZooKeeper(connectString, timeoutMillis, watcher, false, selector, configuration))
                 .build();
         curator.getConnectionStateListenable().addListener((_, state) -> stateListener.accept(state));
         curator.start();
@@ -117,6 +119,7 @@ final class ZooKeeperSession implements AutoCloseable {
     public void close() {
         closed = true;
         curator.close();
+        selector.close();
     }
 
     private ZooKeeper getClient() {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -152,6 +153,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         LoadRecord load = stager.beginLoad(name, proposed);
         lease.awaitRenewal();
         return load;
+    }
+
+    @Override
+    public Optional<LoadRecord> findLoad(String name) {
+        return stager.findLoad(name);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.skyshard.cluster.release;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -44,6 +45,9 @@ public interface ReleaseCatalog {
      * @throws SkyshardException CONFLICT if the name belongs to a release in another state
      */
     LoadRecord beginLoad(String name, LoadRecord proposed);
+
+    /** Returns the stored record if the release is LOADING, with every change that was acknowledged before this call. */
+    Optional<LoadRecord> findLoad(String name);
 
     /**
      * Changes a LOADING release to STAGED. Every unit's files must be durable on its replicas, and replicated tables

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -61,12 +62,20 @@ final class ReleaseStager {
                                     CatalogStore.getLoadPath(proposed.directory()), proposed.data()));
                 })
                 .getByName(name);
+        return readLoad(release)
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.CONFLICT, "release " + name + " already exists and is " + release.getState()));
+    }
+
+    Optional<LoadRecord> findLoad(String name) {
+        return store.readLatestCatalog().findByName(name).flatMap(this::readLoad);
+    }
+
+    private Optional<LoadRecord> readLoad(ReleaseRecord release) {
         return services.metadata()
                 .getValue(CatalogStore.getLoadPath(release.getDirectory()))
                 .filter(_ -> CatalogSnapshot.getState(release) == ReleaseState.LOADING)
-                .map(value -> new LoadRecord(release.getDirectory(), value.data()))
-                .orElseThrow(() -> new SkyshardException(
-                        ErrorCode.CONFLICT, "release " + name + " already exists and is " + release.getState()));
+                .map(value -> new LoadRecord(release.getDirectory(), value.data()));
     }
 
     void stageRelease(ReleaseManifest manifest, Placement placement) {

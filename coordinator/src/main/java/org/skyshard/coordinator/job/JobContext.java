@@ -20,7 +20,7 @@ record JobContext(
         PartialFetcher fetcher) {
     /** Names a process, so that a restarted coordinator takes over its own former jobs as any other would. */
     static String getOwnerName(NodeInfo coordinator) {
-        return coordinator.id() + "@" + Long.toHexString(coordinator.incarnation());
+        return coordinator.getProcessName();
     }
 
     String getLocalOwnerName() {

@@ -1,10 +1,12 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.ReplicatedFiles;
@@ -30,6 +32,14 @@ final class JobFiles {
 
     static String getDirectory(String jobId) {
         return "jobs/" + jobId;
+    }
+
+    /** Returns the job to which a file belongs, if any. */
+    static Optional<String> findJobId(String fileName) {
+        List<String> segments = Splitter.on('/').splitToList(fileName);
+        return segments.size() > 2 && fileName.startsWith(getDirectory(""))
+                ? Optional.of(segments.get(1))
+                : Optional.empty();
     }
 
     /** {@code kind} is a subdirectory, such as the results of one epoch. */

@@ -90,6 +90,7 @@ public final class JobManager implements JobService, AutoCloseable {
         context.runtime().getCounters().registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
         jobWatch = sweeper.watchJobs();
+        context.runtime().addService(new DrainReporter(sweeper, sweeping::requestRun));
         sweeping.start();
     }
 

@@ -5,14 +5,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -46,27 +47,48 @@ final class JobSweeper {
         }
     }
 
+    /** {@code coordinatorCount} is 0 unless the sweep had read its whole share. Only {@code eligibleIds} could get files. */
+    private record SweepSummary(
+            int coordinatorCount, Set<String> eligibleIds, Map<String, Integer> jobCountsByHolder) {}
+
     private final JobContext context;
+    private final JobRepairer repairer;
     private final MaintenanceIndex index;
     private final Deque<String> unloadedDirectories = new ArrayDeque<>();
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean changesMissed = new AtomicBoolean();
     private @Nullable Share listedShare;
+    private volatile SweepSummary summary = new SweepSummary(0, Set.of(), Map.of());
 
     JobSweeper(JobContext context, long sweepsPerVerification) {
         this.context = context;
+        this.repairer = new JobRepairer(context);
         this.index = new MaintenanceIndex(context.files().getReplicaCount(), sweepsPerVerification);
     }
 
     /** Call this before the first sweep. */
     Subscription watchJobs() {
-        return context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, path -> {
+        Subscription reads = repairer.watchReads();
+        Subscription records = context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, path -> {
             if (path.equals(JobIds.ROOT)) {
                 changesMissed.set(true);
             } else if (JobIds.isValid(JobIds.getId(path))) {
                 changedIds.add(JobIds.getId(path));
             }
         });
+        return () -> {
+            records.close();
+            reads.close();
+        };
+    }
+
+    /** Thread-safe. */
+    DrainProgress getDrainProgress(String workerId) {
+        SweepSummary last = summary;
+        return DrainProgress.newBuilder()
+                .setCoordinatorCount(last.eligibleIds().contains(workerId) ? 0 : last.coordinatorCount())
+                .setJobCount(last.jobCountsByHolder().getOrDefault(workerId, 0))
+                .build();
     }
 
     void sweepJobs() {
@@ -77,7 +99,8 @@ final class JobSweeper {
         if (localIndex < 0) {
             return;
         }
-        index.beginSweep(context.runtime().getReleaseCatalog().getPlacementWorkers());
+        List<NodeInfo> eligibleWorkers = context.runtime().getReleaseCatalog().getPlacementWorkers();
+        index.beginSweep(eligibleWorkers);
         updateIndex(new Share(localIndex, coordinators.size()));
         int failureCount = 0;
         for (String id : index.selectJobs(context.clock()::hasPassed)) {
@@ -92,6 +115,10 @@ final class JobSweeper {
                         .log("cannot maintain job {}: {}", id, e.getMessage());
             }
         }
+        summary = new SweepSummary(
+                unloadedDirectories.isEmpty() ? coordinators.size() : 0,
+                eligibleWorkers.stream().map(NodeInfo::id).collect(Collectors.toSet()),
+                index.countJobsOfIneligibleHolders());
     }
 
     /** If the metadata store fails, the next sweep continues the update. */
@@ -187,37 +214,11 @@ final class JobSweeper {
     }
 
     private void repairJob(JobRecord record) {
-        JobRecord repaired = context.files().repairFiles(record);
-        JobRecord updated = repaired.equals(record) ? record : commitRepair(record, repaired);
-        indexJob(updated);
-        if (hasSamePayloads(updated, repaired)) {
+        JobRecord verified = repairer.repairJob(record);
+        if (verified != null) {
+            indexJob(verified);
             index.recordVerification(record.getId());
         }
-    }
-
-    private JobRecord commitRepair(JobRecord record, JobRecord repaired) {
-        Set<String> formerHolderIds = listHolderIds(record);
-        formerHolderIds.addAll(record.getFormerHolderIdsList());
-        formerHolderIds.removeAll(listHolderIds(repaired));
-        return context.store().updateRecord(record.getId(), current -> {
-            if (!current.getDeleted() && hasSamePayloads(current.build(), record)) {
-                current.setRequest(repaired.getRequest()).clearFormerHolderIds().addAllFormerHolderIds(formerHolderIds);
-                if (repaired.hasResult()) {
-                    current.setResult(repaired.getResult());
-                }
-            }
-        });
-    }
-
-    private static boolean hasSamePayloads(JobRecord first, JobRecord second) {
-        return first.getRequest().equals(second.getRequest())
-                && first.getResult().equals(second.getResult());
-    }
-
-    private Set<String> listHolderIds(JobRecord record) {
-        return context.files().listFiles(record).stream()
-                .flatMap(file -> file.getHolderIdsList().stream())
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     void markDeleted(JobRecord.Builder record) {
@@ -238,7 +239,7 @@ final class JobSweeper {
                         && !tombstone.containsCounters("abandoned_tasks")
                         && !tombstone.containsCounters("revoked_chunks");
         try {
-            holderIds.addAll(listHolderIds(tombstone));
+            holderIds.addAll(repairer.listHolderIds(tombstone));
         } catch (SkyshardException e) {
             holdersKnown = false;
         }

@@ -111,6 +111,19 @@ final class MaintenanceIndex {
         entries.keySet().removeIf(isRemoved);
     }
 
+    /** Returns the number of jobs for each holder that is absent or draining. */
+    Map<String, Integer> countJobsOfIneligibleHolders() {
+        Map<String, Integer> jobCounts = new HashMap<>();
+        for (Entry entry : entries.values()) {
+            for (String holderId : entry.holderIds) {
+                if (!workerStarts.containsKey(holderId)) {
+                    jobCounts.merge(holderId, 1, Integer::sum);
+                }
+            }
+        }
+        return jobCounts;
+    }
+
     void recordVerification(String id) {
         entries.computeIfPresent(id, (_, entry) -> {
             entry.verifiedSweep = sweep;

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One load, from the reservation of its name until the release is staged. It repeats attempts while they make progress.
  * Invalid input drops the release; any other failure leaves it LOADING, and the same request resumes it on any
- * coordinator.
+ * coordinator. After a crash, a {@link LoadSupervisor} does that.
  */
 final class LoadJob {
     private static final Logger LOG = LoggerFactory.getLogger(LoadJob.class);
@@ -77,12 +77,12 @@ final class LoadJob {
         return progress.getStatus();
     }
 
-    /** Returns whether this job is still driving the load that the other has reserved. */
-    boolean isRunningSameLoad(LoadJob other) {
-        return getStatus().state() == LoadStatus.State.RUNNING && reservedDirectory.equals(other.reservedDirectory);
+    /** Returns whether this job is still driving the load that has reserved the directory. */
+    boolean isRunning(String directory) {
+        return getStatus().state() == LoadStatus.State.RUNNING && !isSuperseded && reservedDirectory.equals(directory);
     }
 
-    /** Stops this job, because its release was dropped and the name is in use again. */
+    /** Stops this job, because another one has taken over its load or its release's name. */
     void supersede() {
         isSuperseded = true;
     }
@@ -99,6 +99,12 @@ final class LoadJob {
         }
         String directory = getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8);
         LoadRecord record = catalog.beginLoad(name, new LoadRecord(directory, compressSettings(createSettings())));
+        adoptReservation(record);
+        return record;
+    }
+
+    /** Fails unless the load that made the reservation had the same inputs and options. */
+    void adoptReservation(LoadRecord record) {
         if (!record.directory().startsWith(getDirectoryPrefix())) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
@@ -106,17 +112,14 @@ final class LoadJob {
                             + " has an unfinished load with other files or options; repeat that load, or drop the release first");
         }
         reservedDirectory = record.directory();
-        return record;
     }
 
     void runLoad(LoadRecord record) {
         try {
-            runAttempts(
-                    record.directory(),
-                    LoadSettings.parseFrom(new InflaterInputStream(new ByteArrayInputStream(record.data()))));
+            runAttempts(record.directory(), parseSettings(record));
             runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getStagingPrefix(record.directory()));
             progress.reportSuccess();
-        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        } catch (InterruptedException | RuntimeException | Error e) {
             SkyshardException failure = SkyshardException.classify(e);
             LOG.warn(
                     "the load of release {} failed: {}",
@@ -199,7 +202,9 @@ final class LoadJob {
     private void checkStillLoading() {
         ReleaseStatus status = findStatus();
         if (isSuperseded || (status == null ? wasListed : status.state() != ReleaseState.LOADING)) {
-            throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " was dropped during its load");
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "release " + name + " was dropped during its load, or another command has replaced it");
         }
         wasListed |= status != null;
     }
@@ -239,10 +244,20 @@ final class LoadJob {
         }
     }
 
+    static LoadSettings parseSettings(LoadRecord record) {
+        try {
+            return LoadSettings.parseFrom(new InflaterInputStream(new ByteArrayInputStream(record.data())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void dropRelease(LoadRecord record) {
         try {
             // The name may have been dropped and reused while this load was failing.
-            if (catalog.beginLoad(name, record).directory().equals(record.directory())) {
+            if (catalog.findLoad(name)
+                    .filter(load -> load.directory().equals(record.directory()))
+                    .isPresent()) {
                 catalog.dropRelease(name, DROP_TIMEOUT);
             }
         } catch (SkyshardException e) {

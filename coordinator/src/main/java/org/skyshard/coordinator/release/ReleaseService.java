@@ -3,33 +3,26 @@ package org.skyshard.coordinator.release;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.StoredLoad;
 import org.skyshard.ingest.manifest.LoadManifest;
-import org.skyshard.ingest.manifest.ManifestParser;
 
 /** The operations on releases that a coordinator offers. Thread-safe. */
 public final class ReleaseService implements AutoCloseable {
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
 
     private final NodeRuntime runtime;
-    private final ExecutorService executor = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("load-", 0).daemon().factory());
-    /** The latest load of each release on this coordinator. */
-    private final Map<String, LoadJob> jobs = new ConcurrentHashMap<>();
+    private final LoadSupervisor loads;
 
     public ReleaseService(NodeRuntime runtime) {
         this.runtime = runtime;
+        loads = new LoadSupervisor(runtime);
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
@@ -39,7 +32,8 @@ public final class ReleaseService implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "manifest must be an absolute path, but is " + manifest);
         }
-        return startJob(new FileSource(ManifestParser.parseManifest(Path.of(manifest)), getOptions(request.options())));
+        return loads.startLoad(
+                encodeOptions(request.options()).setManifestPath(manifest).build());
     }
 
     /** Starts or resumes a generation, which continues in the background; see {@link #getLoadStatus}. */
@@ -49,16 +43,14 @@ public final class ReleaseService implements AutoCloseable {
         if (problem != null) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, problem);
         }
-        return startJob(new GeneratorSource(name, request.toGeneratorOptions(), getOptions(request.options())));
+        return loads.startLoad(encodeOptions(request.options())
+                .setRelease(name)
+                .setGenerator(request.toGeneratorOptions())
+                .build());
     }
 
     public LoadStatus getLoadStatus(String name) {
-        LoadJob job = jobs.get(name);
-        if (job == null) {
-            throw new SkyshardException(
-                    ErrorCode.NOT_FOUND, "this coordinator has not loaded release " + name + " since it started");
-        }
-        return job.getStatus();
+        return loads.getStatus(name);
     }
 
     public List<ReleaseStatus> listReleases() {
@@ -94,29 +86,12 @@ public final class ReleaseService implements AutoCloseable {
     /** Interrupts the running loads, which stay resumable. */
     @Override
     public void close() {
-        executor.shutdownNow();
+        loads.close();
     }
 
-    private synchronized LoadStatus startJob(LoadSource source) {
-        LoadJob job = new LoadJob(runtime, source);
-        LoadRecord record = job.reserveName();
-        LoadJob previous = jobs.get(source.getRelease());
-        if (previous != null) {
-            if (previous.isRunningSameLoad(job)) {
-                return previous.getStatus();
-            }
-            previous.supersede();
-        }
-        jobs.put(source.getRelease(), job);
-        if (record != null) {
-            executor.execute(() -> job.runLoad(record));
-        }
-        return job.getStatus();
-    }
-
-    private static LoadOptions getOptions(@Nullable LoadOptions requested) {
+    private static StoredLoad.Builder encodeOptions(@Nullable LoadOptions requested) {
         LoadOptions options = Objects.requireNonNullElse(requested, LoadOptions.DEFAULT);
         options.validate();
-        return options;
+        return StoredLoads.encodeOptions(options);
     }
 }

@@ -131,7 +131,7 @@ public final class FaultCommand {
             @Option(names = "--dir", required = true) Path directory,
             @Option(names = "--latency", description = "Also fail on slow lookups.") boolean checksLatency)
             throws IOException {
-        RunRecord record = RunRecord.readRecord(directory);
+        RunRecord record = DeclaredFaults.applyDeclarations(RunRecord.readRecord(directory), directory);
         List<Violation> violations = Checker.findViolations(record, checksLatency);
         RunRecord.writeLines(directory.resolve("violations.jsonl"), violations);
         System.out.println(Checker.formatReport(record, violations));

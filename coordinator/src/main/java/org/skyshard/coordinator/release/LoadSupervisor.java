@@ -1,0 +1,168 @@
+package org.skyshard.coordinator.release;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.StoredLoad;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this coordinator's loads, and resumes those of coordinators that are gone. Ownership only avoids repeated work:
+ * units are deterministic, so a paused former owner that continues damages nothing. Thread-safe.
+ */
+final class LoadSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadSupervisor.class);
+
+    /** A load that loses this many owners may be what crashes them. */
+    private static final int MAXIMUM_CRASH_COUNT = 8;
+
+    private static final Duration STARTUP_GRACE = Duration.ofSeconds(45);
+
+    private final long startNanos = System.nanoTime();
+    private final NodeRuntime runtime;
+    private final String owner;
+    private final StoredLoads store;
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("load-", 0).daemon().factory());
+    private final BackgroundTask reconciliation =
+            new BackgroundTask("load-supervisor", Duration.ofSeconds(1), this::reconcileLoads);
+
+    /** The latest load of each release on this coordinator. */
+    private final Map<String, LoadJob> jobs = new ConcurrentHashMap<>();
+
+    /** The releases whose load was resumed here without a command, so that no client waits for it. */
+    private final Set<String> unattendedNames = ConcurrentHashMap.newKeySet();
+
+    LoadSupervisor(NodeRuntime runtime) {
+        this.runtime = runtime;
+        owner = runtime.getLocalNode().getProcessName();
+        store = new StoredLoads(runtime.getMetadataStore());
+        reconciliation.start();
+    }
+
+    /** Returns once the request is durable. {@code request} needs only its source, options and a generator's release. */
+    LoadStatus startLoad(StoredLoad request) {
+        LoadSource source = StoredLoads.createSource(request);
+        String name = source.getRelease();
+        LoadJob job = new LoadJob(runtime, source);
+        synchronized (this) {
+            LoadRecord record = job.reserveName();
+            if (record != null) {
+                store.putLoad(request.toBuilder()
+                        .setOwner(owner)
+                        .setRelease(name)
+                        .setDirectory(record.directory())
+                        .build());
+            }
+            unattendedNames.remove(name);
+            LoadJob previous = jobs.get(name);
+            if (previous != null && record != null && previous.isRunning(record.directory())) {
+                return previous.getStatus();
+            }
+            replaceJob(name, job);
+            if (record != null) {
+                executor.execute(() -> job.runLoad(record));
+            }
+            return job.getStatus();
+        }
+    }
+
+    LoadStatus getStatus(String name) {
+        LoadJob job = jobs.get(name);
+        if (job == null) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND, "this coordinator has not loaded release " + name + " since it started");
+        }
+        return job.getStatus();
+    }
+
+    private void replaceJob(String name, LoadJob job) {
+        LoadJob previous = jobs.put(name, job);
+        if (previous != null) {
+            previous.supersede();
+        }
+    }
+
+    private synchronized void reconcileLoads() {
+        List<String> liveOwners = runtime.getMembership().getCoordinators().stream()
+                .map(NodeInfo::getProcessName)
+                .toList();
+        if (!liveOwners.contains(owner) || !runtime.getMembership().isConnected()) {
+            return;
+        }
+        for (StoredLoads.Entry entry : store.listEntries()) {
+            StoredLoad load = entry.load();
+            LoadJob job = jobs.get(load.getRelease());
+            boolean running = job != null && job.isRunning(load.getDirectory());
+            if (load.getOwner().equals(owner)) {
+                if (!running) {
+                    store.deleteEntry(entry);
+                }
+            } else if (!liveOwners.contains(load.getOwner())) {
+                takeOverLoad(entry, running);
+            } else if (job != null && running && unattendedNames.remove(load.getRelease())) {
+                job.supersede();
+            }
+        }
+    }
+
+    private void takeOverLoad(StoredLoads.Entry entry, boolean running) {
+        StoredLoad load = entry.load();
+        LoadRecord record = runtime.getReleaseCatalog()
+                .findLoad(load.getRelease())
+                .filter(found -> found.directory().equals(load.getDirectory()))
+                .orElse(null);
+        if (record == null) {
+            store.deleteEntry(entry);
+        } else if (!areWorkersStarting(record) && store.takeOverLoad(entry, owner) && !running) {
+            try {
+                resumeLoad(load, record);
+            } catch (SkyshardException e) {
+                LOG.warn(
+                        "cannot resume the load of release {}; repeat its command: {}",
+                        load.getRelease(),
+                        e.getMessage());
+            }
+        }
+    }
+
+    /** After a restart of the cluster, a load that resumed without some workers would repeat all their units. */
+    private boolean areWorkersStarting(LoadRecord record) {
+        return System.nanoTime() - startNanos < STARTUP_GRACE.toNanos()
+                && LoadJob.parseSettings(record).getWorkersList().stream()
+                        .anyMatch(worker ->
+                                runtime.getMembership().findNode(worker.getId()).isEmpty());
+    }
+
+    private void resumeLoad(StoredLoad load, LoadRecord record) {
+        if (load.getCrashCount() >= MAXIMUM_CRASH_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
+        }
+        LoadJob job = new LoadJob(runtime, StoredLoads.createSource(load));
+        job.adoptReservation(record);
+        LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
+        runtime.getCounters().getCounter("resumed_loads").increment();
+        replaceJob(load.getRelease(), job);
+        unattendedNames.add(load.getRelease());
+        executor.execute(() -> job.runLoad(record));
+    }
+
+    /** Interrupts the running loads, which pass to another coordinator once this one has left the membership. */
+    @Override
+    public void close() {
+        reconciliation.close();
+        executor.shutdownNow();
+    }
+}
