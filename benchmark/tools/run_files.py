@@ -10,6 +10,8 @@ from typing import Any
 import duckdb
 
 TABLES = ("object", "detection", "visit")
+CLASSES = ("object", "detection", "join", "neighbor")
+MIX = "mix"
 FLOATING_POINT_TYPES = ("FLOAT", "DOUBLE")
 Record = dict[str, Any]
 Catalog = dict[str, list[str]]
@@ -45,6 +47,11 @@ def read_records(path: Path) -> list[Record]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+def select_one_per_template(scans: Sequence[Record]) -> list[Record]:
+    """Return the first scan of each template, which is the one that `skyshard benchmark` repeats alone."""
+    return list({scan["template"]: scan for scan in reversed(scans)}.values())
+
+
 def quote_text(value: object) -> str:
     return "'" + str(value).replace("'", "''") + "'"
 
@@ -75,7 +82,8 @@ def has_outer_order(sql: str) -> bool:
     return "ORDER BY" in sql and tail.count(")") == tail.count("(")
 
 
-def find_difference(connection: duckdb.DuckDBPyConnection, actual: str, expected: str, ordered: bool) -> str | None:
+def find_difference(connection: duckdb.DuckDBPyConnection, actual: str, expected: str, ordered: bool,
+                    relative_tolerance: float = 1e-8) -> str | None:
     """Describe the first difference of two tables. Floating-point values may differ by the reference's summation error."""
     actual_columns, expected_columns = describe_columns(connection, actual), describe_columns(connection, expected)
     counts = connection.execute(f"SELECT (SELECT count(*) FROM {actual}), (SELECT count(*) FROM {expected})").fetchall()[0]
@@ -85,7 +93,7 @@ def find_difference(connection: duckdb.DuckDBPyConnection, actual: str, expected
     for index, ((_, actual_type), (_, expected_type)) in enumerate(zip(actual_columns, expected_columns)):
         test = f"a{index} IS NOT DISTINCT FROM e{index}"
         if actual_type in FLOATING_POINT_TYPES and expected_type in FLOATING_POINT_TYPES:
-            test += f" OR isfinite(e{index}) AND abs(a{index} - e{index}) <= 1e-9 + 1e-8 * abs(e{index})"
+            test += f" OR isfinite(e{index}) AND abs(a{index} - e{index}) <= {relative_tolerance} * (0.1 + abs(e{index}))"
         tests.append(f"coalesce({test}, false)")
     sides = []
     for source, prefix in ((actual, "a"), (expected, "e")):

@@ -9,11 +9,10 @@ import time
 import urllib.request
 import uuid
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from dialects import TRINO, translate_query
-from peers import PeerError, Task, link_files, write_object_file
+from peers import PeerError, Task, get_thread_count, link_files, run_in_threads, write_object_file
 from run_files import Catalog, connect_duckdb, describe_columns, spell_files
 
 START_TIMEOUT_SECONDS = 180
@@ -39,7 +38,7 @@ class TrinoPeer:
             raise
 
     def write_configuration(self, arguments: argparse.Namespace) -> None:
-        thread_count = arguments.threads or len(os.sched_getaffinity(0))
+        thread_count = get_thread_count(arguments)
         query_megabytes = arguments.memory_gb * 650
         files = {
             "node.properties": ["node.environment=benchmark", "node.bind-ip=127.0.0.1", "node.internal-address=127.0.0.1"],
@@ -85,14 +84,16 @@ class TrinoPeer:
             names = ", ".join(name for name, _ in describe_columns(connection, spell_files(catalog["object"][:1])))
         self.execute_statement(f"CREATE VIEW object_without_healpix AS SELECT {names} FROM object")
 
-    def run_queries(self, tasks: Sequence[Task], concurrency: int) -> None:
-        with ThreadPoolExecutor(concurrency) as threads:
-            list(threads.map(self.run_query, tasks))
+    def list_variants(self, adql: str) -> dict[str, str]:
+        return {"default": f"WITH {', '.join(TRINO.setup)} {translate_query(adql, TRINO)}"}
+
+    def run_queries(self, tasks: Sequence[Task], concurrency: int, timeout_seconds: float) -> float:
+        return run_in_threads(self.run_query, tasks, concurrency)
 
     def run_query(self, task: Task) -> None:
-        adql, result_path = task
+        sql, result_path = task
         table = f"result_{uuid.uuid4().hex}"
-        self.execute_statement(f"CREATE TABLE {table} AS WITH {', '.join(TRINO.setup)} {translate_query(adql, TRINO)}")
+        self.execute_statement(f"CREATE TABLE {table} AS {sql}")
         shutil.rmtree(result_path, ignore_errors=True)
         (self.directory / "metastore" / "sky" / table).rename(result_path)
 

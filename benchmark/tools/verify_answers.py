@@ -12,7 +12,8 @@ import duckdb
 
 from dialects import DUCKDB, spell_healpix_column, translate_query
 from run_files import (Catalog, Record, add_common_arguments, connect_duckdb, describe_columns, find_catalog,
-                       find_difference, has_outer_order, quote_text, read_records, spell_files, spell_widened)
+                       find_difference, has_outer_order, quote_text, read_records, select_one_per_template, spell_files,
+                       spell_widened)
 
 CELLS_PER_DEGREE = 10
 RA_CELL_COUNT = 360 * CELLS_PER_DEGREE
@@ -85,16 +86,12 @@ def report_difference(query: Record, difference: str | None) -> int:
     return int(difference is not None)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("run_directory", type=Path, help="the --output of skyshard benchmark")
-    parser.add_argument("--one-per-template", action="store_true", help="check only the first scan of each template")
-    add_common_arguments(parser)
-    arguments = parser.parse_args()
+def verify_run(arguments: argparse.Namespace) -> int:
+    """Return the number of wrong answers."""
     run_directory: Path = arguments.run_directory
     scans, answers = read_records(run_directory / "scans.jsonl"), read_records(run_directory / "interactive.jsonl")
     if arguments.one_per_template:
-        scans = list({scan["template"]: scan for scan in reversed(scans)}.values())
+        scans = select_one_per_template(scans)
     wrong_count = 0
     with tempfile.TemporaryDirectory() as temporary, connect_duckdb(":memory:", arguments, Path(temporary)) as connection:
         create_views(connection, find_catalog(arguments.data), json.loads((run_directory / "report.json").read_text()))
@@ -106,7 +103,15 @@ def main() -> int:
             restrict_views(connection, answers)
         wrong_count += sum(report_difference(answer, check_answer(connection, answer)) for answer in answers)
     print(f"{len(scans)} scans and {len(answers)} interactive answers checked: {wrong_count} wrong")
-    return 1 if wrong_count else 0
+    return wrong_count
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path, help="the --output of skyshard benchmark")
+    parser.add_argument("--one-per-template", action="store_true", help="check only the first scan of each template")
+    add_common_arguments(parser)
+    return 1 if verify_run(parser.parse_args()) else 0
 
 
 if __name__ == "__main__":
