@@ -5,4 +5,9 @@ public interface TableData {
     int getRowCount();
 
     ColumnReader openColumn(int columnIndex);
+
+    /** As {@link #openColumn}, but may take over the arrays of a detached reader of any table, which then is invalid. */
+    default ColumnReader reopenColumn(int columnIndex, ColumnReader detachedReader) {
+        return openColumn(columnIndex);
+    }
 }

@@ -88,6 +88,14 @@ public final class Conditions {
         return isTrue.graph.applyOperation(Signature.TRUTH_VALUE, PredicateKernels.createTruthValue(), isTrue, isFalse);
     }
 
+    /** Returns the conditions whose AND is the given one: none for the constant TRUE. */
+    static Node[] getConjuncts(Node condition) {
+        if (condition instanceof ConstantNode constant && isTrue(constant)) {
+            return new Node[0];
+        }
+        return condition.signature == Function.AND ? condition.arguments : new Node[] {condition};
+    }
+
     private static boolean isTrue(ConstantNode condition) {
         return condition.value instanceof Boolean value && value;
     }

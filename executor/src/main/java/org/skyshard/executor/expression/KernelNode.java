@@ -10,7 +10,7 @@ import org.skyshard.executor.operator.Selection;
  * Applies a kernel, either to whole vectors or to a compact copy of the required rows. On whole vectors the kernel also
  * sees rows that nobody requested; if it fails there, the compact copy decides whether the failure is real.
  */
-final class KernelNode extends Node {
+class KernelNode extends Node {
     /** After a failure on whole vectors, this many computations use the compact copy. */
     private static final int COMPACT_ONLY_COUNT = 64;
 

@@ -17,6 +17,10 @@ final class LogicalNode extends Node {
         super(graph, function, DataType.BOOLEAN, arguments, WORD_LOOP_NANOS, false);
     }
 
+    Function getFunction() {
+        return (Function) signature;
+    }
+
     @Override
     ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
         int rowCount = graph.getRowCount();

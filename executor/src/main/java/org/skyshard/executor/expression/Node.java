@@ -28,6 +28,9 @@ public abstract class Node {
     final Node[] arguments;
     final VectorBuffer buffer;
     final boolean canFail;
+    /** An estimate for this node without its arguments. */
+    final double ownNanosPerRow;
+
     /** An estimate for the whole expression. */
     final double nanosPerRow;
     /** The fraction of rows from which computing all rows of the whole expression is cheaper than compacting. */
@@ -43,6 +46,8 @@ public abstract class Node {
     private long requestedRowCount;
     private int availableRowCount;
     private boolean expectsDenseRequests;
+    private long compactRowCount;
+    private boolean expectsManyCompactRows;
 
     Node(ExpressionGraph graph, Object signature, DataType type, Node[] arguments, double nanos, boolean canFail) {
         this.graph = graph;
@@ -61,6 +66,7 @@ public abstract class Node {
             }
         }
         this.canFail = anyCanFail;
+        ownNanosPerRow = nanos;
         nanosPerRow = totalNanos;
         denseFraction = fraction;
     }
@@ -113,6 +119,23 @@ public abstract class Node {
         return values;
     }
 
+    /**
+     * Returns the values at all available rows if they exist or other requests will need them, and otherwise null. A
+     * {@link CompactGraph} calls it before computing {@code rowCount} rows by itself.
+     */
+    final @Nullable ColumnVector evaluateIfShared(int rowCount) {
+        if (batchNumber != graph.getBatchNumber()) {
+            beginBatch();
+        }
+        compactRowCount += rowCount;
+        if (!isComplete() && (canFail || !(expectsDenseRequests || expectsManyCompactRows))) {
+            return null;
+        }
+        // Counting this as a request for all rows would make the expectation permanent.
+        requestedRowCount -= availableRowCount;
+        return evaluate(graph.getAvailableRows());
+    }
+
     /** Returns the TRUE rows of a BOOLEAN node; bits outside {@code rows} are arbitrary. */
     final long[] evaluateBitmap(Selection rows) {
         return ((BooleanColumn) evaluate(rows)).values();
@@ -147,6 +170,8 @@ public abstract class Node {
 
     private void beginBatch() {
         expectsDenseRequests = requestedRowCount > denseFraction * availableRowCount;
+        expectsManyCompactRows = compactRowCount > availableRowCount;
+        compactRowCount = 0;
         batchNumber = graph.getBatchNumber();
         availableRowCount = graph.getAvailableRows().getCount();
         requestedRowCount = 0;

@@ -69,6 +69,15 @@ public final class ParentMapping {
         return runCount > 0;
     }
 
+    /** Returns each child row's index in the parent's batch, or -1 for an orphan. */
+    int[] expandParentRows(VectorBuffer output) {
+        int[] rows = output.getInts(rowCount + RunKernels.SPARE_ROW_COUNT);
+        if (!hasParents()) {
+            Arrays.fill(rows, 0, rowCount, -1);
+        }
+        return RunKernels.expandIndexes(runParents, runOffsets, runCount, rows);
+    }
+
     /** Returns each child row's value in a vector of the parent's batch. Requires {@link #hasParents}. */
     ColumnVector expandValues(ColumnVector source, VectorBuffer output) {
         int capacity = rowCount + RunKernels.SPARE_ROW_COUNT;

@@ -22,7 +22,9 @@ public final class ReleaseSchedule {
         int largestViewCount = 0;
         for (int index = views.size() - 1; index >= 0; index--) {
             RowView view = views.get(index);
-            addRoot(view.condition, pending);
+            for (Node conjunct : view.conjuncts) {
+                addRoot(conjunct, pending);
+            }
             for (Node column : view.columns) {
                 addRoot(column, pending);
             }

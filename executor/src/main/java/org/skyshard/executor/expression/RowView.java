@@ -8,17 +8,23 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 
 /** One query's condition and columns in a graph, as a view of the graph's current batch. A graph's views take turns. */
-public final class RowView implements RowBatch {
-    final Node condition;
+public class RowView implements RowBatch {
+    /** The operands of the condition, in the order in which they are evaluated. */
+    final Node[] conjuncts;
+
     final Node[] columns;
 
     private final ExpressionGraph graph;
     private Selection selection;
 
     public RowView(Node condition, List<Node> columns) {
-        this.condition = condition;
-        this.columns = columns.toArray(Node[]::new);
-        graph = condition.graph;
+        this(condition.graph, Conditions.getConjuncts(condition), columns.toArray(Node[]::new));
+    }
+
+    RowView(ExpressionGraph graph, Node[] conjuncts, Node[] columns) {
+        this.graph = graph;
+        this.conjuncts = conjuncts;
+        this.columns = columns;
         selection = graph.viewRows;
     }
 
@@ -28,16 +34,24 @@ public final class RowView implements RowBatch {
 
     /** Returns true if the condition is the constant TRUE. */
     public boolean selectsAllRows() {
-        return condition instanceof ConstantNode constant && constant.value instanceof Boolean value && value;
+        return conjuncts.length == 0;
     }
 
     /** Evaluates the condition on the graph's current batch, and returns true if any row is selected. */
     public boolean selectRows() {
-        Selection available = graph.getAvailableRows();
-        if (available.getCount() == 0 || selectsAllRows()) {
-            selection = available;
-        } else {
-            selection = graph.viewRows.setIntersection(available, condition.evaluateBitmap(available), getRowCount());
+        selectAvailableRows();
+        return applyConjuncts(0, conjuncts.length);
+    }
+
+    final void selectAvailableRows() {
+        selection = graph.getAvailableRows();
+    }
+
+    /** Keeps the selected rows that satisfy conjuncts {@code [first, end)}, and returns true if any remains. */
+    final boolean applyConjuncts(int first, int end) {
+        for (int index = first; index < end && selection.getCount() > 0; index++) {
+            selection = graph.viewRows.setIntersection(
+                    selection, conjuncts[index].evaluateBitmap(selection), getRowCount());
         }
         return selection.getCount() > 0;
     }

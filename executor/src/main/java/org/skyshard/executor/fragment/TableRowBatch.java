@@ -1,6 +1,8 @@
 package org.skyshard.executor.fragment;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
@@ -14,10 +16,11 @@ import org.skyshard.executor.operator.Selection;
  * opened when first requested, and decoded on every request.
  */
 public final class TableRowBatch implements RowBatch {
-    private final TableData table;
-    private final int idColumn;
+    private @Nullable TableData table;
+    private int idColumn;
     private final RowSelection allRows = new RowSelection();
     private @Nullable ColumnReader[] readers = new ColumnReader[0];
+    private final BitSet openColumns = new BitSet();
     private int firstRow;
     private @Nullable Runs idRuns;
     private @Nullable RuntimeException failure;
@@ -28,6 +31,22 @@ public final class TableRowBatch implements RowBatch {
         this.idColumn = idColumn;
     }
 
+    /** Moves to another table, and reuses the arrays of the readers so far. */
+    public void attachTable(TableData newTable, int newIdColumn) {
+        detachTable();
+        table = newTable;
+        idColumn = newIdColumn;
+    }
+
+    /** Drops the references to the table, and resets the failure and the decoding time. */
+    public void detachTable() {
+        openColumns.stream().forEach(index -> getReader(index).detach());
+        openColumns.clear();
+        table = null;
+        failure = null;
+        decodeNanos = 0;
+    }
+
     /** @param runs the runs of the ID column, if known */
     public void setRange(int rangeFirstRow, int rowCount, @Nullable Runs runs) {
         firstRow = rangeFirstRow;
@@ -36,7 +55,7 @@ public final class TableRowBatch implements RowBatch {
     }
 
     public int getTableRowCount() {
-        return table.getRowCount();
+        return getTable().getRowCount();
     }
 
     /** Returns the exception that reading a column threw, if any. */
@@ -81,10 +100,15 @@ public final class TableRowBatch implements RowBatch {
             readers = Arrays.copyOf(readers, 2 * index + 1);
         }
         ColumnReader reader = readers[index];
-        if (reader == null) {
-            reader = table.openColumn(index);
+        if (reader == null || !openColumns.get(index)) {
+            reader = reader == null ? getTable().openColumn(index) : getTable().reopenColumn(index, reader);
             readers[index] = reader;
+            openColumns.set(index);
         }
         return reader;
+    }
+
+    private TableData getTable() {
+        return Objects.requireNonNull(table, "the batch is detached");
     }
 }

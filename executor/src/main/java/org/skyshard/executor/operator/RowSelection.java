@@ -55,10 +55,15 @@ public final class RowSelection implements Selection {
     public RowSelection setIntersection(Selection source, long[] mask, int batchRowCount) {
         long[] words = source.getBitmap();
         int wordCount = reserveBitmap(batchRowCount);
+        long[] target = bitmap;
+        int total = 0;
+        // The source has no bit beyond the last row.
         for (int word = 0; word < wordCount; word++) {
-            bitmap[word] = words[word] & mask[word];
+            long bits = words[word] & mask[word];
+            target[word] = bits;
+            total += Long.bitCount(bits);
         }
-        return completeBitmap(wordCount);
+        return setBitmapCount(total);
     }
 
     /** Selects the rows of {@code source} whose bits are clear in {@code mask}. The source may be this object. */
@@ -169,6 +174,10 @@ public final class RowSelection implements Selection {
         for (int word = 0; word < wordCount; word++) {
             total += Long.bitCount(bitmap[word]);
         }
+        return setBitmapCount(total);
+    }
+
+    private RowSelection setBitmapCount(int total) {
         count = total;
         hasBitmap = true;
         hasRows = false;

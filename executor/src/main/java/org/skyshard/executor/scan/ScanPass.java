@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.executor.expression.AdaptiveView;
 import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.ParentMapping;
 import org.skyshard.executor.expression.ReleaseSchedule;
@@ -17,6 +18,7 @@ import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
 import org.skyshard.executor.fragment.TableRowBatch;
 import org.skyshard.executor.kernel.BufferPool;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
 
 /**
@@ -58,7 +60,7 @@ final class ScanPass {
         }
     }
 
-    private record Consumer(PipelineAddress address, RowView view, List<Integer> columns) {}
+    private record Consumer(PipelineAddress address, AdaptiveView view, List<Integer> columns) {}
 
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch, int[] offsets) {}
 
@@ -84,8 +86,8 @@ final class ScanPass {
                         new ParentMapping(parent.graph),
                         instance.getFragment().getContext().getIdColumn(name)));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
-        table.consumers.add(
-                new Consumer(address, view, pipeline.source().getScan().getColumnsList()));
+        table.consumers.add(new Consumer(
+                address, new AdaptiveView(view), pipeline.source().getScan().getColumnsList()));
     }
 
     /** Call it once, after the last pipeline is added. */
@@ -94,7 +96,7 @@ final class ScanPass {
         for (TableScan table : tables.values()) {
             table.firstViewIndex = views.size();
             table.consumers.sort(COLUMN_ORDER);
-            table.consumers.forEach(consumer -> views.add(consumer.view()));
+            table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
         }
         schedule = new ReleaseSchedule(views);
         int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
@@ -180,13 +182,15 @@ final class ScanPass {
     private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {
         table.graph.beginBatch(batch);
         for (int index = 0; index < table.consumers.size(); index++) {
-            RowView view = table.consumers.get(index).view();
+            AdaptiveView view = table.consumers.get(index).view();
             execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
                 instance.getFragment().getContext().checkCancelled();
-                if (!pipeline.head().isSatisfied() && view.selectRows()) {
-                    pipeline.head().consume(view);
+                RowBatch rows = pipeline.head().isSatisfied() ? null : view.selectRows();
+                if (rows != null) {
+                    pipeline.head().consume(rows);
                 }
             });
+            view.releaseBatch();
             Objects.requireNonNull(schedule, "schedule").releaseAfter(table.firstViewIndex + index);
         }
     }

@@ -1,7 +1,9 @@
 package org.skyshard.executor.scan;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.skyshard.common.chunk.ChunkData;
@@ -11,6 +13,7 @@ import org.skyshard.executor.SharedScan;
 import org.skyshard.executor.fragment.CompiledFragment;
 import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
+import org.skyshard.executor.fragment.TableRowBatch;
 import org.skyshard.executor.kernel.BufferPool;
 
 /** Keeps its compiled passes for as long as successive slices have the same fragments in the same order. */
@@ -24,6 +27,7 @@ public final class SharedScanExecutor implements SharedScan {
     private final int batchRowCount;
     private final BufferPool pool = new BufferPool();
     private final SortedMap<Integer, ScanPass> passes = new TreeMap<>();
+    private final Map<String, TableRowBatch> tables = new HashMap<>();
     private List<CompiledFragment> compiledFragments = List.of();
 
     /** @param batchRowCount the most rows in a batch, unless one parent has more children */
@@ -45,7 +49,7 @@ public final class SharedScanExecutor implements SharedScan {
             compiledFragments = List.of();
             compiledFragments = compilePasses(slice.table(), active) ? fragments : List.of();
         }
-        SliceExecution execution = new SliceExecution(chunk, slice, active);
+        SliceExecution execution = new SliceExecution(chunk, slice, active, tables);
         try {
             for (ScanPass pass : passes.values()) {
                 pass.execute(execution);
@@ -58,6 +62,9 @@ public final class SharedScanExecutor implements SharedScan {
     /** Returns false if an instance failed. */
     private boolean compilePasses(String sliceTable, List<CompiledInstance> instances) {
         passes.clear();
+        if (instances.isEmpty()) {
+            tables.clear();
+        }
         boolean succeeded = true;
         for (int instanceIndex = 0; instanceIndex < instances.size(); instanceIndex++) {
             CompiledInstance instance = instances.get(instanceIndex);

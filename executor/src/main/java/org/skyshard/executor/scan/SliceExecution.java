@@ -2,11 +2,13 @@ package org.skyshard.executor.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.chunk.TableData;
 import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
 import org.skyshard.executor.fragment.TableRowBatch;
@@ -17,6 +19,7 @@ final class SliceExecution {
     final Slice slice;
 
     private final List<CompiledInstance> instances;
+    private final Map<String, TableRowBatch> reusableTables;
     private final List<TableRowBatch> tables = new ArrayList<>(2);
     private long lastNanos = System.nanoTime();
     private long lastDecodeNanos;
@@ -24,7 +27,10 @@ final class SliceExecution {
     /** A pipeline of whichever instance has the index in a slice. */
     record PipelineAddress(int instanceIndex, int pipelineIndex) {}
 
-    SliceExecution(ChunkData chunk, Slice slice, List<CompiledInstance> instances) {
+    /** @param reusableTables the readers of earlier slices by table name, to which this slice's are added */
+    SliceExecution(
+            ChunkData chunk, Slice slice, List<CompiledInstance> instances, Map<String, TableRowBatch> reusableTables) {
+        this.reusableTables = reusableTables;
         this.chunk = chunk;
         this.slice = slice;
         this.instances = instances;
@@ -32,8 +38,13 @@ final class SliceExecution {
     }
 
     TableRowBatch openTable(String table, int idColumn) {
-        tables.add(new TableRowBatch(chunk.getTable(table), idColumn));
-        return tables.getLast();
+        TableData data = chunk.getTable(table);
+        TableRowBatch batch = reusableTables.computeIfAbsent(table, _ -> new TableRowBatch(data, idColumn));
+        if (!tables.contains(batch)) {
+            batch.attachTable(data, idColumn);
+            tables.add(batch);
+        }
+        return batch;
     }
 
     /** Runs a step of a pipeline unless its instance has failed. Only a failure to read the chunk is thrown. */
@@ -64,6 +75,7 @@ final class SliceExecution {
             instance.addExecutionNanos(lastDecodeNanos / instances.size());
             instance.endUnit();
         }
+        tables.forEach(TableRowBatch::detachTable);
     }
 
     private void rethrowReadFailure(Throwable failure) {

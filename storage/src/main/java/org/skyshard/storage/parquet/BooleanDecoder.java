@@ -1,6 +1,7 @@
 package org.skyshard.storage.parquet;
 
 import java.util.Arrays;
+import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
@@ -9,8 +10,8 @@ import org.skyshard.common.vector.ColumnVector;
 final class BooleanDecoder extends ColumnDecoder {
     private long[] values = new long[0];
 
-    BooleanDecoder(PageCursor page) {
-        super(page);
+    BooleanDecoder() {
+        super(DataType.BOOLEAN);
     }
 
     @Override
@@ -19,10 +20,12 @@ final class BooleanDecoder extends ColumnDecoder {
     }
 
     @Override
+    void beginRead(int rowCount) {
+        Arrays.fill(values, 0);
+    }
+
+    @Override
     void decodeSpan(int targetRow, int rowCount) {
-        if (targetRow == 0) {
-            Arrays.fill(values, 0);
-        }
         boolean hasNulls = page.getValueCount() < rowCount;
         int value = page.getFirstValue();
         for (int row = 0; row < rowCount; row += Integer.SIZE) {

@@ -24,8 +24,16 @@ final class BytesDecoder extends ColumnDecoder {
     private PageEntry parsedPage = PageEntry.ABSENT;
     private BytesDictionary pageStrings = EMPTY;
 
-    BytesDecoder(PageCursor page) {
-        super(page);
+    BytesDecoder(DataType type) {
+        super(type);
+    }
+
+    @Override
+    public void detach() {
+        super.detach();
+        segments.clear();
+        parsedPage = PageEntry.ABSENT;
+        pageStrings = EMPTY;
     }
 
     /** Parses {@code count} length-prefixed strings from {@code bytes[offset, end)}. */
@@ -47,10 +55,12 @@ final class BytesDecoder extends ColumnDecoder {
     }
 
     @Override
+    void beginRead(int rowCount) {
+        segments.clear();
+    }
+
+    @Override
     void decodeSpan(int targetRow, int rowCount) {
-        if (targetRow == 0) {
-            segments.clear();
-        }
         boolean coded = page.isCoded();
         BytesDictionary dictionary = coded ? (BytesDictionary) page.getDictionary() : getPageStrings();
         if (segments.isEmpty() || segments.getLast().dictionary != dictionary) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
@@ -164,17 +163,16 @@ final class ColumnChunkWriter {
     private PageEntry writePage(
             PageHeader pageHeader, int valueCount, Encoding encoding, ColumnValues values, @Nullable WordRange range)
             throws IOException {
-        CRC32 checksum = new CRC32();
-        checksum.update(body.getArray(), 0, body.size());
+
         header.reset();
-        Util.writePageHeader(pageHeader.setCrc((int) checksum.getValue()), header);
+        Util.writePageHeader(pageHeader.setCrc(PageDirectory.computeChecksum(body.getArray(), body.size())), header);
         header.writeTo(output);
         long offset = output.getCount();
         body.writeTo(output);
         return new PageEntry(
                 offset,
                 body.size(),
-                pageHeader.getCrc(),
+                PageDirectory.computeEntryChecksum(body.getArray(), body.size()),
                 valueCount,
                 encoding,
                 range == null ? Double.POSITIVE_INFINITY : values.toDouble(range.minimum(), Double.NEGATIVE_INFINITY),

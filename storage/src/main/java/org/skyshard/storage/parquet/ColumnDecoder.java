@@ -2,20 +2,36 @@ package org.skyshard.storage.parquet;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 
 /** Assembles a range of rows from the spans of the pages that it touches, in arrays that the next read reuses. */
 abstract class ColumnDecoder implements ColumnReader {
-    final PageCursor page;
+    final PageCursor page = new PageCursor();
+    final DataType type;
 
     private int capacity = -1;
     private long[] nulls = new long[0];
     private boolean hasNulls;
 
-    ColumnDecoder(PageCursor page) {
-        this.page = page;
+    ColumnDecoder(DataType type) {
+        this.type = type;
+    }
+
+    static ColumnDecoder create(DataType type) {
+        return switch (type) {
+            case SMALLINT, INTEGER, BIGINT, TIMESTAMP, REAL, DOUBLE -> new NumberDecoder(type);
+            case BOOLEAN -> new BooleanDecoder();
+            case DECIMAL -> new DecimalDecoder();
+            case VARCHAR, BINARY -> new BytesDecoder(type);
+        };
+    }
+
+    @Override
+    public void detach() {
+        page.attach(null, 0);
     }
 
     @Override
@@ -29,6 +45,9 @@ abstract class ColumnDecoder implements ColumnReader {
         hasNulls = false;
         for (int decoded = 0; decoded < rowCount; ) {
             int count = page.seekSpan(firstRow + decoded, rowCount - decoded);
+            if (decoded == 0) {
+                beginRead(rowCount);
+            }
             decodeSpan(decoded, count);
             decoded += count;
         }
@@ -36,6 +55,9 @@ abstract class ColumnDecoder implements ColumnReader {
     }
 
     abstract void allocate(int rowCapacity);
+
+    /** Called with the cursor at the first span of a read of {@code rowCount} rows. */
+    void beginRead(int rowCount) {}
 
     /** Stores the cursor's span at {@code targetRow}. */
     abstract void decodeSpan(int targetRow, int rowCount);

@@ -1,5 +1,6 @@
 package org.skyshard.storage.parquet;
 
+import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
@@ -9,8 +10,8 @@ final class DecimalDecoder extends ColumnDecoder {
     private long[] high = new long[0];
     private long[] low = high;
 
-    DecimalDecoder(PageCursor page) {
-        super(page);
+    DecimalDecoder() {
+        super(DataType.DECIMAL);
     }
 
     @Override

@@ -14,6 +14,9 @@ final class DecodeKernels {
 
     static final long NULL_LONG = 0x7FF8000000000000L;
 
+    /** {@link #expandFloats} may overwrite this many elements after its last row. */
+    static final int SPARE_ROW_COUNT = Byte.SIZE;
+
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
@@ -21,6 +24,9 @@ final class DecodeKernels {
     private static final boolean VECTORIZED = BYTES.vectorBitSize() == 256 || BYTES.vectorBitSize() == 512;
 
     private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+    /** For each byte of validity bits and each of its rows, the index of the row's value, or -1. */
+    private static final int[] VALUE_INDEXES = createValueIndexes();
 
     private DecodeKernels() {}
 
@@ -66,17 +72,43 @@ final class DecodeKernels {
         }
     }
 
-    /** Copies the dictionary entries of 4 or 8 bytes for {@code codes[first, first + count)} to the target's start. */
-    static void gatherValues(byte[] dictionary, int width, int[] codes, int first, int count, byte[] target) {
-        if (width == Integer.BYTES) {
-            for (int index = 0; index < count; index++) {
-                LittleEndian.putInt(target, index * 4, LittleEndian.getInt(dictionary, codes[first + index] * 4));
-            }
-        } else {
-            for (int index = 0; index < count; index++) {
-                LittleEndian.putLong(target, index * 8, LittleEndian.getLong(dictionary, codes[first + index] * 8));
-            }
+    /** Spreads consecutive values over the rows whose bit is set in {@code validity}, and stores NaN in the others. */
+    static void expandFloats(
+            byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
+        if (!VECTORIZED) {
+            expandFloatsScalar(source, offset, validity, target, targetOffset, rowCount);
+            return;
         }
+        for (int row = 0, position = offset; row < rowCount; row += Byte.SIZE) {
+            int bits = (int) (validity[row >>> 6] >>> row) & 0xFF;
+            IntVector indexes = IntVector.fromArray(IntVector.SPECIES_256, VALUE_INDEXES, bits * Byte.SIZE);
+            indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_256, source, position)
+                            .reinterpretAsInts())
+                    .blend(NULL_INT, indexes.lt(0))
+                    .reinterpretAsFloats()
+                    .intoArray(target, targetOffset + row);
+            position += Integer.bitCount(bits) * Float.BYTES;
+        }
+    }
+
+    static void expandFloatsScalar(
+            byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
+        for (int row = 0, position = offset; row < rowCount; row++) {
+            int mask = (int) -(validity[row >>> 6] >>> row & 1);
+            target[targetOffset + row] =
+                    Float.intBitsToFloat(LittleEndian.getInt(source, position) & mask | NULL_INT & ~mask);
+            position += Float.BYTES & mask;
+        }
+    }
+
+    private static int[] createValueIndexes() {
+        int[] indexes = new int[Byte.SIZE << Byte.SIZE];
+        for (int index = 0; index < indexes.length; index++) {
+            int bits = index / Byte.SIZE;
+            int rowBit = 1 << index % Byte.SIZE;
+            indexes[index] = (bits & rowBit) == 0 ? -1 : Integer.bitCount(bits & rowBit - 1);
+        }
+        return indexes;
     }
 
     /** Spreads consecutive values of 4 or 8 bytes over the rows whose bit is set in {@code validity}. */

@@ -8,6 +8,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Prefetch;
 
 /** Decodes values of 4 or 8 bytes. It works on their bits, on a little-endian processor, until the final copy. */
 final class NumberDecoder extends ColumnDecoder {
@@ -19,39 +20,36 @@ final class NumberDecoder extends ColumnDecoder {
 
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-    private final DataType type;
     private final int width;
     private Object values = new int[0];
 
-    NumberDecoder(PageCursor page, DataType type) {
-        super(page);
-        this.type = type;
+    NumberDecoder(DataType type) {
+        super(type);
         width = ParquetTypes.getWidth(type);
     }
 
     @Override
     void allocate(int rowCapacity) {
         values = switch (type) {
-            case REAL -> new float[rowCapacity];
+            case REAL -> new float[rowCapacity + DecodeKernels.SPARE_ROW_COUNT];
             case DOUBLE -> new double[rowCapacity];
             default -> width == Integer.BYTES ? new int[rowCapacity] : new long[rowCapacity];
         };
     }
 
+    /** Codes of more than a byte each are scattered over a dictionary that the other columns have evicted. */
+    @Override
+    void beginRead(int rowCount) {
+        if (page.isCoded() && page.getEntry().length() > page.getEntry().valueCount() && !hasConsecutiveDictionary()) {
+            Prefetch.loadArray((byte[]) page.getDictionary(), rowCount);
+        }
+    }
+
     @Override
     void decodeSpan(int targetRow, int rowCount) {
         if (page.isCoded() && page.getValueCount() == rowCount) {
-            PageEntry dictionary = page.getDictionaryEntry();
-            if (dictionary.minimum() <= dictionary.maximum()) {
-                DecodeKernels.addBase(
-                        (int) dictionary.minimum(),
-                        page.getCodes(),
-                        page.getFirstValue(),
-                        (int[]) values,
-                        targetRow,
-                        rowCount);
-                return;
-            }
+            decodeCodes(targetRow, rowCount);
+            return;
         }
         byte[] source = page.getPlainBytes();
         int offset = page.getPlainOffset() + page.getFirstValue() * width;
@@ -59,7 +57,7 @@ final class NumberDecoder extends ColumnDecoder {
             Scratch scratch = SCRATCH.get();
             byte[] gathered = LittleEndian.ensureCapacity(scratch.gathered, rowCount * width);
             scratch.gathered = gathered;
-            DecodeKernels.gatherValues(
+            DictionaryKernels.gatherBytes(
                     (byte[]) page.getDictionary(),
                     width,
                     page.getCodes(),
@@ -69,6 +67,10 @@ final class NumberDecoder extends ColumnDecoder {
             source = gathered;
             offset = 0;
         }
+        if (page.getValueCount() < rowCount && values instanceof float[] floats) {
+            DecodeKernels.expandFloats(source, offset, page.getValidity(), floats, targetRow, rowCount);
+            return;
+        }
         if (page.getValueCount() < rowCount) {
             Scratch scratch = SCRATCH.get();
             byte[] expanded = LittleEndian.ensureCapacity(scratch.expanded, rowCount * width);
@@ -76,11 +78,34 @@ final class NumberDecoder extends ColumnDecoder {
             DecodeKernels.expandValues(source, offset, width, page.getValidity(), rowCount, expanded);
             source = expanded;
             offset = 0;
-            if (type != DataType.REAL && type != DataType.DOUBLE) {
+            if (type != DataType.DOUBLE) {
                 recordNulls(targetRow, rowCount);
             }
         }
         copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
+    }
+
+    private boolean hasConsecutiveDictionary() {
+        PageEntry dictionary = page.getDictionaryEntry();
+        return dictionary.minimum() <= dictionary.maximum();
+    }
+
+    /** Decodes a span that has no NULL row. */
+    private void decodeCodes(int targetRow, int rowCount) {
+        int[] codes = page.getCodes();
+        int first = page.getFirstValue();
+        if (hasConsecutiveDictionary()) {
+            DecodeKernels.addBase(
+                    (int) page.getDictionaryEntry().minimum(), codes, first, (int[]) values, targetRow, rowCount);
+            return;
+        }
+        byte[] dictionary = (byte[]) page.getDictionary();
+        switch (values) {
+            case float[] array -> DictionaryKernels.gatherValues(dictionary, codes, first, array, targetRow, rowCount);
+            case double[] array -> DictionaryKernels.gatherValues(dictionary, codes, first, array, targetRow, rowCount);
+            case int[] array -> DictionaryKernels.gatherValues(dictionary, codes, first, array, targetRow, rowCount);
+            default -> DictionaryKernels.gatherValues(dictionary, codes, first, (long[]) values, targetRow, rowCount);
+        }
     }
 
     private void copyValues(MemorySegment source, int offset, int targetRow, int count) {

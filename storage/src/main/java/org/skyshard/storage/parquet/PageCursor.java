@@ -3,6 +3,7 @@ package org.skyshard.storage.parquet;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 
 /**
@@ -14,9 +15,8 @@ final class PageCursor {
     private static final long[] NO_WORDS = new long[0];
     private static final int[] NO_CODES = new int[0];
 
-    private final ParquetTable table;
-    private final PageDirectory directory;
-    private final int column;
+    private @Nullable ParquetTable table;
+    private int column;
 
     private byte[] body = NO_BYTES;
     private byte[] decodedDeltas = NO_BYTES;
@@ -31,20 +31,23 @@ final class PageCursor {
     private int spanFirstValue;
     private int spanValueCount;
 
-    PageCursor(ParquetTable table, int column) {
-        this.table = table;
-        this.directory = table.getDirectory();
-        this.column = column;
+    /** Moves to a column, or to none if {@code newTable} is null, and keeps the buffers. */
+    void attach(@Nullable ParquetTable newTable, int newColumn) {
+        table = newTable;
+        column = newColumn;
+        entry = PageEntry.ABSENT;
+        firstRow = 0;
+        endRow = 0;
     }
 
     void checkRange(int row, int rowCount) {
-        Objects.checkFromIndexSize(row, rowCount, directory.getRowCount());
+        Objects.checkFromIndexSize(row, rowCount, getTable().getRowCount());
     }
 
     /** Moves to the span that starts at {@code row}, and returns its row count: at most {@code maximumRowCount}. */
     int seekSpan(int row, int maximumRowCount) {
         if (row < firstRow || row >= endRow) {
-            loadPage(directory.findPage(row));
+            loadPage(row);
         }
         int rowCount = Math.min(maximumRowCount, endRow - row);
         if (entry.valueCount() == endRow - firstRow) {
@@ -87,11 +90,11 @@ final class PageCursor {
     }
 
     PageEntry getDictionaryEntry() {
-        return directory.getDictionaryPage(column, rowGroup);
+        return getTable().getDirectory().getDictionaryPage(column, rowGroup);
     }
 
     Object getDictionary() {
-        return table.getDictionary(column, rowGroup);
+        return getTable().getDictionary(column, rowGroup);
     }
 
     byte[] getPlainBytes() {
@@ -102,12 +105,18 @@ final class PageCursor {
         return entry.encoding() == Encoding.PLAIN ? valuesOffset : 0;
     }
 
-    private void loadPage(int page) {
+    private ParquetTable getTable() {
+        return Objects.requireNonNull(table, "the reader is detached");
+    }
+
+    private void loadPage(int row) {
+        PageDirectory directory = getTable().getDirectory();
+        int page = directory.findPage(row);
         // A failed read overwrites the body, so no row may appear to be loaded until it succeeds.
         endRow = firstRow;
         entry = directory.getPage(column, page);
         rowGroup = directory.findRowGroup(page);
-        body = table.readPage(column, rowGroup, entry, body);
+        body = getTable().readPage(column, rowGroup, entry, body);
         valuesOffset = Integer.BYTES + LittleEndian.getInt(body, 0);
         firstRow = directory.getFirstRow(page);
         endRow = directory.getFirstRow(page + 1);

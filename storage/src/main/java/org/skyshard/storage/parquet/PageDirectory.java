@@ -5,6 +5,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.apache.parquet.format.Encoding;
 import org.skyshard.common.DataType;
 
@@ -17,7 +19,10 @@ import org.skyshard.common.DataType;
  * then for each row group's dictionary page.
  */
 public final class PageDirectory {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
+
+    /** Its page checksums are CRC-32, which takes twice the time of CRC-32C on processors without AVX-512. */
+    private static final int CRC32_VERSION = 1;
 
     private static final int ENTRY_BYTES = 40;
     private static final int MINIMUM_OFFSET = 24;
@@ -27,6 +32,7 @@ public final class PageDirectory {
     /** Bytes {@code [offset, offset + length)} of a file. */
     public record Extent(long offset, long length) {}
 
+    private final int version;
     private final int[] types;
     private final int[] pageFirstRows;
     private final int[] rowGroupFirstPages;
@@ -34,7 +40,13 @@ public final class PageDirectory {
     private final ByteBuffer entries;
 
     private PageDirectory(
-            int[] types, int[] pageFirstRows, int[] rowGroupFirstPages, int[] childOffsets, ByteBuffer entries) {
+            int version,
+            int[] types,
+            int[] pageFirstRows,
+            int[] rowGroupFirstPages,
+            int[] childOffsets,
+            ByteBuffer entries) {
+        this.version = version;
         this.types = types;
         this.pageFirstRows = pageFirstRows;
         this.rowGroupFirstPages = rowGroupFirstPages;
@@ -54,17 +66,20 @@ public final class PageDirectory {
                     .putDouble(page.minimum())
                     .putDouble(page.maximum());
         }
-        return new PageDirectory(types, pageFirstRows, rowGroupFirstPages, childOffsets, entries.flip());
+        return new PageDirectory(
+                FORMAT_VERSION, types, pageFirstRows, rowGroupFirstPages, childOffsets, entries.flip());
     }
 
     /** The caller has verified the checksum. Throws IllegalArgumentException for an unknown version. */
     public static PageDirectory parse(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int version = input.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalArgumentException("page directory version=" + version + ", expected=" + FORMAT_VERSION);
+        if (version < CRC32_VERSION || version > FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "page directory version=" + version + ", expected 1 to " + FORMAT_VERSION);
         }
         return new PageDirectory(
+                version,
                 readInts(input),
                 readInts(input),
                 readInts(input),
@@ -72,16 +87,29 @@ public final class PageDirectory {
                 ByteBuffer.wrap(Arrays.copyOfRange(bytes, input.position(), bytes.length)));
     }
 
-    /** Returns the CRC-32, which Parquet specifies for pages, of the first {@code length} bytes. */
+    /** Returns the CRC-32 of the first {@code length} bytes: the checksum of a directory, and of a page in its header. */
     public static int computeChecksum(byte[] bytes, int length) {
-        CRC32 checksum = new CRC32();
+        return computeChecksum(new CRC32(), bytes, length);
+    }
+
+    /** Returns the checksum that a new directory stores for a page's body. */
+    static int computeEntryChecksum(byte[] body, int length) {
+        return computeChecksum(new CRC32C(), body, length);
+    }
+
+    /** Returns the checksum of a page's body, by the algorithm of this directory's version. */
+    int computePageChecksum(byte[] body, int length) {
+        return version == CRC32_VERSION ? computeChecksum(body, length) : computeEntryChecksum(body, length);
+    }
+
+    private static int computeChecksum(Checksum checksum, byte[] bytes, int length) {
         checksum.update(bytes, 0, length);
         return (int) checksum.getValue();
     }
 
     byte[] toBytes() {
         ByteSink output = new ByteSink();
-        output.writeInt(FORMAT_VERSION);
+        output.writeInt(version);
         for (int[] array : List.of(types, pageFirstRows, rowGroupFirstPages, childOffsets)) {
             output.writeInt(array.length);
             Arrays.stream(array).forEach(output::writeInt);

@@ -3,6 +3,7 @@ package org.skyshard.storage.parquet;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BytesDictionary;
@@ -34,14 +35,23 @@ public final class ParquetTable implements TableData {
 
     @Override
     public ColumnReader openColumn(int columnIndex) {
-        PageCursor page = new PageCursor(this, Objects.checkIndex(columnIndex, directory.getColumnCount()));
-        return switch (directory.getType(columnIndex)) {
-            case SMALLINT, INTEGER, BIGINT, TIMESTAMP, REAL, DOUBLE ->
-                new NumberDecoder(page, directory.getType(columnIndex));
-            case BOOLEAN -> new BooleanDecoder(page);
-            case DECIMAL -> new DecimalDecoder(page);
-            case VARCHAR, BINARY -> new BytesDecoder(page);
-        };
+        return attachDecoder(ColumnDecoder.create(getType(columnIndex)), columnIndex);
+    }
+
+    @Override
+    public ColumnReader reopenColumn(int columnIndex, ColumnReader detachedReader) {
+        return detachedReader instanceof ColumnDecoder decoder && decoder.type == getType(columnIndex)
+                ? attachDecoder(decoder, columnIndex)
+                : openColumn(columnIndex);
+    }
+
+    private DataType getType(int column) {
+        return directory.getType(Objects.checkIndex(column, directory.getColumnCount()));
+    }
+
+    private ColumnReader attachDecoder(ColumnDecoder decoder, int column) {
+        decoder.page.attach(this, column);
+        return decoder;
     }
 
     /** Returns {@code buffer}, or a larger array, with the page's verified body at its start. */
@@ -49,7 +59,7 @@ public final class ParquetTable implements TableData {
         byte[] body = LittleEndian.ensureCapacity(buffer, page.length());
         try {
             source.readPage(column, rowGroup, page.offset(), page.length(), body);
-            int checksum = PageDirectory.computeChecksum(body, page.length());
+            int checksum = directory.computePageChecksum(body, page.length());
             if (checksum != page.checksum()) {
                 throw new IOException("page checksum mismatch: column=%d, offset=%d, expected=%08x, actual=%08x"
                         .formatted(column, page.offset(), page.checksum(), checksum));

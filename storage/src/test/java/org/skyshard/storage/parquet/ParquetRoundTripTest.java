@@ -1,6 +1,7 @@
 package org.skyshard.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.FileEntry;
 import org.skyshard.storage.parquet.ParquetWriter.Layout;
 
@@ -58,9 +61,11 @@ class ParquetRoundTripTest {
         ParquetTable stored = openTable(output.toByteArray(), entry);
         assertThat(stored.getRowCount()).isEqualTo(rowCount);
         assertThat(entry.getSize()).isEqualTo(output.size());
+        ColumnReader reader = stored.openColumn(0);
         for (int column = 0; column < table.columns.size(); column++) {
             ColumnVector expected = table.rows.getColumn(column);
-            ColumnReader reader = stored.openColumn(column);
+            reader.detach();
+            reader = stored.reopenColumn(column, reader);
             for (int attempt = 0; attempt < 12; attempt++) {
                 int first = attempt == 5 ? 0 : random.nextInt(rowCount + 1);
                 int count = attempt == 5 ? rowCount : random.nextInt(Math.min(rowCount - first, 700) + 1);
@@ -129,6 +134,28 @@ class ParquetRoundTripTest {
     }
 
     @Test
+    void readsVersionOneDirectoriesWithTheirCrc32Checksums() throws IOException {
+        ColumnVector values = new LongColumn(new Random(3).longs(100).toArray(), null);
+        Table table = new Table(List.of(new ColumnSchema("id", DataType.BIGINT)), new Batch(100, List.of(values)));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        FileEntry.Builder entry = writeIndexed(table, output, new Random(3));
+        byte[] file = output.toByteArray();
+        PageEntry page = openTable(file, entry).getDirectory().getPage(0, 0);
+
+        LittleEndian.putInt(file, (int) entry.getDirectoryOffset(), 1);
+        assertThatThrownBy(() -> openTable(file, entry).openColumn(0).read(0, 100))
+                .hasMessageContaining("page checksum mismatch");
+
+        CRC32 checksum = new CRC32();
+        checksum.update(file, (int) page.offset(), page.length());
+        // The directory ends with the 40-byte entries of the data page and the absent dictionary.
+        int checksumOffset = (int) entry.getDirectoryOffset() + entry.getDirectoryLength() - 2 * 40 + 12;
+        LittleEndian.putInt(file, checksumOffset, (int) checksum.getValue());
+        assertThat(toList(openTable(file, entry).openColumn(0).read(0, 100), 0, 100))
+                .isEqualTo(toList(values, 0, 100));
+    }
+
+    @Test
     void duckDbReadsAnEmptyResult() throws Exception {
         Path file = directory.resolve("empty.parquet");
         try (OutputStream output = Files.newOutputStream(file)) {
@@ -164,6 +191,12 @@ class ParquetRoundTripTest {
             assertThat(Arrays.copyOf(actual, 1005)).isEqualTo(Arrays.copyOf(expected, 1005));
         }
         long[] validity = random.longs(16).toArray();
+        float[] actualFloats = new float[1100];
+        float[] expectedFloats = new float[1100];
+        DecodeKernels.expandFloats(source, 7, validity, actualFloats, 3, 999);
+        DecodeKernels.expandFloatsScalar(source, 7, validity, expectedFloats, 3, 999);
+        assertThat(Arrays.equals(actualFloats, 0, 1002, expectedFloats, 0, 1002))
+                .isTrue();
         for (int width : new int[] {4, 8}) {
             byte[] actual = new byte[9000];
             byte[] expected = new byte[9000];
