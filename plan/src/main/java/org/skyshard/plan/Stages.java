@@ -1,5 +1,6 @@
 package org.skyshard.plan;
 
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -30,5 +31,19 @@ public final class Stages {
             ids.add(stage.getOutput().getSampleStage());
         }
         return ids;
+    }
+
+    /** Returns the inputs whose rows prune the stage's chunks. */
+    public static List<RoutedInput> getRoutedInputs(Stage stage) {
+        return stage.getConstraintsList().stream()
+                .filter(ScanConstraint::hasRouted)
+                .map(ScanConstraint::getRouted)
+                .toList();
+    }
+
+    /** Returns true if the stage only filters and projects a table or VALUES, so that every run gives the same rows. */
+    public static boolean isRepeatable(Stage stage) {
+        return streamNodes(stage.getRoot())
+                .allMatch(node -> node.hasScan() || node.hasValues() || node.hasFilter() || node.hasProject());
     }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.ColumnRange;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Join;
@@ -67,14 +68,25 @@ public final class PlanFormatter {
             case RANGE ->
                 output.getPartitionCount() + " range partitions by " + formatOrder(output.getSortKeysList(), names)
                         + ", sampled by stage " + output.getSampleStage();
+            case CHUNK ->
+                "chunks of " + output.getRouting().getTable() + " by " + formatRouting(output.getRouting(), names);
             default -> isLast ? "result" : "gather";
         };
         lines.addFirst("Stage " + stageId + ": " + units + " -> " + destination);
     }
 
+    private static String formatRouting(ChunkRouting routing, List<String> names) {
+        ChunkRouting.Circle circle = routing.getCircle();
+        return routing.hasCircle()
+                ? "circle(" + names.get(circle.getRa()) + ", " + names.get(circle.getDec()) + ", " + circle.getRadius()
+                        + ")"
+                : "ID " + names.get(routing.getIdColumn());
+    }
+
     private String formatConstraint(ScanConstraint constraint) {
         return constraint.getTable() + " by "
                 + switch (constraint.getKindCase()) {
+                    case ROUTED -> "the rows of stage " + constraint.getRouted().getStage();
                     case IDS -> constraint.getIds().getValuesCount() + " ID(s)";
                     case RANGE -> {
                         ColumnRange range = constraint.getRange();

@@ -7,13 +7,21 @@ package org.skyshard.planner;
  * @param gatherBytes the largest input that one node merges, sorts or joins alone
  * @param partitionBytes the target size of one partition of an exchange
  * @param percentileRows the largest group whose percentiles are computed in one pass
+ * @param constantRows the largest upload or VALUES whose IDs or positions become constants of the plan; a larger one is
+ *     routed to its chunks
  */
-public record PlannerOptions(long broadcastBytes, long gatherBytes, long partitionBytes, long percentileRows) {
-    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000);
+public record PlannerOptions(
+        long broadcastBytes, long gatherBytes, long partitionBytes, long percentileRows, long constantRows) {
+    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000, 2_000);
 
     /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {
         double scale = (double) bytes / DEFAULT.gatherBytes;
-        return new PlannerOptions(bytes, bytes, bytes, Math.max(1, Math.round(DEFAULT.percentileRows * scale)));
+        return new PlannerOptions(
+                bytes,
+                bytes,
+                bytes,
+                Math.max(1, Math.round(DEFAULT.percentileRows * scale)),
+                Math.round(DEFAULT.constantRows * Math.min(1, scale)));
     }
 }

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
@@ -16,18 +20,51 @@ final class ConstraintEvaluator {
 
     /** Returns true if the parent row, or the chunk's orphans for an index equal to the row count, must be scanned. */
     static boolean isNeeded(InMemoryRelease release, InMemoryRelease.Chunk chunk, Stage stage, int parentIndex) {
-        return stage.getConstraintsList().stream().allMatch(constraint -> {
-            InMemoryRelease.Table table = release.getTable(constraint.getTable());
-            assertThat(table.schema().getSliceTable()).isEqualTo(stage.getSliceTable());
-            List<List<Object>> rows = chunk.rows().get(constraint.getTable());
-            int[] offsets = chunk.childOffsets().get(constraint.getTable());
-            List<List<Object>> candidates = offsets == null
-                    ? rows.subList(parentIndex, Math.min(rows.size(), parentIndex + 1))
-                    : rows.subList(
-                            offsets[parentIndex],
-                            parentIndex + 1 < offsets.length ? offsets[parentIndex + 1] : rows.size());
-            return candidates.stream().anyMatch(row -> satisfies(table, row, constraint));
-        });
+        return stage.getConstraintsList().stream()
+                .filter(constraint -> !constraint.hasRouted())
+                .allMatch(constraint -> {
+                    InMemoryRelease.Table table = release.getTable(constraint.getTable());
+                    assertThat(table.schema().getSliceTable()).isEqualTo(stage.getSliceTable());
+                    List<List<Object>> rows = chunk.rows().get(constraint.getTable());
+                    int[] offsets = chunk.childOffsets().get(constraint.getTable());
+                    List<List<Object>> candidates = offsets == null
+                            ? rows.subList(parentIndex, Math.min(rows.size(), parentIndex + 1))
+                            : rows.subList(
+                                    offsets[parentIndex],
+                                    parentIndex + 1 < offsets.length ? offsets[parentIndex + 1] : rows.size());
+                    return candidates.stream().anyMatch(row -> satisfies(table, row, constraint));
+                });
+    }
+
+    /** Routes each row only to the chunks in which it has a match, which is the least that any router may do. */
+    static void routeRows(InMemoryRelease release, ChunkRouting routing, Batch rows, ChunkRouter.RouteConsumer routes) {
+        InMemoryRelease.Table table = release.getTable(routing.getTable());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            ScanConstraint.Builder builder = ScanConstraint.newBuilder();
+            Cone cone = routing.hasCircle() ? ChunkRouter.createCone(routing.getCircle(), rows, row) : null;
+            if (cone != null) {
+                builder.getRegionsBuilder()
+                        .addRegionsBuilder()
+                        .getConeBuilder()
+                        .setRa(cone.ra())
+                        .setDec(cone.dec())
+                        .setRadius(cone.radius());
+            }
+            switch (routing.hasCircle()
+                    ? null
+                    : rows.getColumn(routing.getIdColumn()).getObject(row)) {
+                case Number id -> builder.getIdsBuilder().addValuesBuilder().setLongValue(id.longValue());
+                case String id -> builder.getIdsBuilder().addValuesBuilder().setStringValue(id);
+                case null, default -> {}
+            }
+            ScanConstraint constraint = builder.build();
+            for (int chunk = 0; chunk < release.getChunks().size(); chunk++) {
+                if (release.getChunks().get(chunk).rows().get(routing.getTable()).stream()
+                        .anyMatch(stored -> satisfies(table, stored, constraint))) {
+                    routes.addRoute(row, chunk);
+                }
+            }
+        }
     }
 
     private static boolean satisfies(InMemoryRelease.Table table, List<Object> row, ScanConstraint constraint) {

@@ -2,6 +2,7 @@ package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.Slice;
@@ -23,6 +25,8 @@ import org.skyshard.executor.Fragments;
 import org.skyshard.executor.MemoryBudget;
 import org.skyshard.executor.OutputSink;
 import org.skyshard.executor.SharedScan;
+import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.output.RoutedRowSource;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
@@ -43,6 +47,8 @@ public final class PlanRunner implements FragmentContext {
     private final MemoryBudget memory;
     /** Batches by stage and partition. */
     private final List<List<List<Batch>>> outputs = new ArrayList<>();
+
+    private List<Integer> taskChunks = List.of();
 
     private PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
         this.release = release;
@@ -73,9 +79,26 @@ public final class PlanRunner implements FragmentContext {
     private void executeStage(Stage stage) {
         checkPlacement(stage);
         List<List<Batch>> partitions = Stream.<List<Batch>>generate(ArrayList::new)
-                .limit(stage.getOutput().getPartitionCount())
+                .limit(
+                        stage.getOutput().hasRouting()
+                                ? release.getChunks().size()
+                                : stage.getOutput().getPartitionCount())
                 .toList();
         OutputSink sink = (partition, batch) -> partitions.get(partition).add(Batches.copy(batch));
+        List<Integer> chunks = new ArrayList<>(
+                IntStream.range(0, release.getChunks().size()).boxed().toList());
+        Collections.shuffle(chunks, random);
+        boolean isRouted = Stages.getInputStages(stage).stream()
+                .anyMatch(input -> plan.getStages(input).getOutput().hasRouting());
+        for (List<Integer> task :
+                Lists.partition(chunks, isRouted ? 1 + random.nextInt(chunks.size()) : chunks.size())) {
+            taskChunks = task;
+            executeTask(stage, sink);
+        }
+        outputs.add(partitions);
+    }
+
+    private void executeTask(Stage stage, OutputSink sink) {
         try (org.skyshard.executor.Fragment fragment = Fragments.compile(stage, this)) {
             fragment.prepare();
             if (stage.getKind() == Stage.Kind.CHUNKS) {
@@ -93,27 +116,30 @@ public final class PlanRunner implements FragmentContext {
                 }
             }
         }
-        outputs.add(partitions);
     }
 
     private void checkPlacement(Stage stage) {
-        if (Stages.hasScan(stage, Scan.Source.ATTACHED)) {
+        if (Stages.hasScan(stage, Scan.Source.ATTACHED) || stage.getOutput().hasRouting()) {
             assertThat(stage.getKind()).isEqualTo(Stage.Kind.SINGLE);
             assertThat(Stages.hasScan(stage, Scan.Source.REPLICATED)).isFalse();
         }
         Stages.streamNodes(stage.getRoot())
                 .filter(PlanNode::hasStageInput)
                 .map(node -> plan.getStages(node.getStageInput().getStage()).getOutput())
-                .filter(output -> output.getKind() != StageOutput.Kind.GATHER)
+                .filter(output -> output.getKind() != StageOutput.Kind.GATHER && !output.hasRouting())
                 .forEach(output -> assertThat(output.getPartitionCount()).isEqualTo(stage.getUnitCount()));
     }
 
     private void executeChunks(Stage stage, List<FragmentInstance> instances) {
         SharedScan scan = Fragments.createSharedScan();
-        List<InMemoryRelease.Chunk> chunks = new ArrayList<>(release.getChunks());
-        Collections.shuffle(chunks, random);
         try {
-            for (InMemoryRelease.Chunk chunk : chunks) {
+            for (int chunkId : taskChunks) {
+                if (Stages.getRoutedInputs(stage).stream()
+                        .anyMatch(input ->
+                                outputs.get(input.getStage()).get(chunkId).isEmpty())) {
+                    continue;
+                }
+                InMemoryRelease.Chunk chunk = release.getChunks().get(chunkId);
                 ChunkData data = release.openChunk(chunk);
                 for (Slice slice : cutSlices(stage, chunk)) {
                     FragmentInstance instance = instances.get(random.nextInt(INSTANCE_COUNT));
@@ -145,7 +171,8 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public boolean isGatherOutput(int stageId) {
-        return plan.getStages(stageId).getOutput().getKind() == StageOutput.Kind.GATHER;
+        StageOutput output = plan.getStages(stageId).getOutput();
+        return output.getKind() == StageOutput.Kind.GATHER || output.hasRouting();
     }
 
     @Override
@@ -182,6 +209,18 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public BatchSource openInput(int stageId, int partition) {
+        if (plan.getStages(stageId).getOutput().hasRouting()) {
+            return new RoutedRowSource(
+                    BatchSource.of(taskChunks.stream()
+                            .flatMap(chunk -> outputs.get(stageId).get(chunk).stream())
+                            .toList()),
+                    _ -> {});
+        }
         return BatchSource.of(outputs.get(stageId).get(partition));
+    }
+
+    @Override
+    public ChunkRouter getChunkRouter() {
+        return (routing, rows, routes) -> ConstraintEvaluator.routeRows(release, routing, rows, routes);
     }
 }

@@ -58,7 +58,7 @@ class PlanShapeTest implements PlanningContext {
                 statistics);
     }
 
-    /** Each stage is its kind's initial (CHUNKS, PARTITIONS, SINGLE), followed by h or r for HASH or RANGE output. */
+    /** Each stage is its kind's initial (CHUNKS, PARTITIONS, SINGLE), followed by h, r or c for HASH, RANGE or CHUNK output. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             C | Prune object by 1 ID(s) | SELECT * FROM object WHERE object_id = 5
@@ -66,6 +66,9 @@ class PlanShapeTest implements PlanningContext {
             C | cone(1.0, 2.0, 0.1) or cone(3.0, 4.0, 0.2) | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 0.1)) = 1 OR DISTANCE(3, 4, ra, dec) < 0.2
             C | polygon of 4 vertices | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), BOX(1, 2, 3, 4)) = 1
             C | ra in [1.0, 2.0], dec in [-90.0, 0.0] | SELECT ra FROM object WHERE ra BETWEEN 1 AND 2 AND dec < 0
+            C S Sc C | Prune detection by the rows of stage 2 | SELECT mjd FROM detection WHERE object_id IN (SELECT TOP 10 object_id FROM object ORDER BY flux)
+            C Sc C | chunks of object by circle(ra, dec, 0.1) | SELECT b.flux FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1 WHERE a.object_id = 5
+            Sc C | chunks of object by ID | SELECT o.ra FROM object o JOIN TAP_UPLOAD.targets t ON o.object_id = t.object_id + 1
             C | PartialLimit 10 | SELECT TOP 10 ra FROM object WHERE flux > 1
             S | Values | SELECT COUNT(*) FROM detection
             S | Scan visit | SELECT band, COUNT(*) FROM visit GROUP BY band ORDER BY 2
@@ -108,7 +111,7 @@ class PlanShapeTest implements PlanningContext {
                 .collect(Collectors.joining("\n"));
         String stages = plan.getStagesList().stream()
                 .map(stage -> stage.getKind().name().charAt(0)
-                        + List.of("", "h", "r").get(stage.getOutput().getKindValue()))
+                        + List.of("", "h", "r", "c").get(stage.getOutput().getKindValue()))
                 .collect(Collectors.joining(" "));
         assertThat(stages).as(text).isEqualTo(expectedStages);
         assertThat(text).contains(expectedText);

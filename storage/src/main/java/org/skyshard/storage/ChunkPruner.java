@@ -66,7 +66,8 @@ public final class ChunkPruner {
         return chunks;
     }
 
-    private RoaringBitmap findRegionChunks(RowConstraint.Regions constraint) {
+    /** Returns the chunks that may hold a row of the table in the regions. Do not modify the bitmap. */
+    public RoaringBitmap findRegionChunks(RowConstraint.Regions constraint) {
         ChunkTree tree = trees.get(constraint.table());
         if (tree == null) {
             return getOccupiedChunks(constraint.table());

@@ -43,7 +43,8 @@ final class IdIndex {
                 index--;
             }
             for (; index >= 0 && index < rowCount && values[index] == key; index++) {
-                locations.add(new RowLocation(readInt(chunkIds, firstRow + index), readInt(rows, firstRow + index)));
+                locations.add(
+                        new RowLocation(key, readInt(chunkIds, firstRow + index), readInt(rows, firstRow + index)));
             }
         }
     }

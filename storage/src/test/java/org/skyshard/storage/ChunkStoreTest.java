@@ -102,7 +102,7 @@ class ChunkStoreTest {
         try (ChunkStore store = new ChunkStore(directory, StorageOptions.DEFAULTS)) {
             for (Row row : sample.getIndexedRows()) {
                 assertThat(store.findRows(sample.manifest, "star", new long[] {row.getKey(), row.getKey()}))
-                        .isEqualTo(List.of(new RowLocation(row.chunkId(), row.parentRow())));
+                        .isEqualTo(List.of(new RowLocation(row.getKey(), row.chunkId(), row.parentRow())));
             }
             long[] keys = sample.parents.stream().mapToLong(Row::getKey).toArray();
             assertThat(store.findRows(sample.manifest, "star", keys)).hasSize(keys.length);

@@ -41,10 +41,13 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             Map<Integer, ChunkRows.Builder> chunks = new TreeMap<>();
             for (RowLocation location : storage.findRows(
                     request.getManifestHash(), request.getTable(), Longs.toArray(request.getKeysList()))) {
-                chunks.computeIfAbsent(
+                ChunkRows.Builder rows = chunks.computeIfAbsent(
                                 location.chunkId(),
                                 chunk -> ChunkRows.newBuilder().setChunk(chunk))
                         .addRows(location.row());
+                if (request.getReturnsKeys()) {
+                    rows.addKeys(location.key());
+                }
             }
             ChunkRowsList.Builder response = ChunkRowsList.newBuilder();
             chunks.values().forEach(response::addChunks);

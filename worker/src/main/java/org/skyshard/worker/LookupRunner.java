@@ -74,7 +74,9 @@ final class LookupRunner implements ChunkTaskRunner {
             // The ID index has already turned the ID lists into rows.
             stage.getConstraintsList().stream()
                     .filter(constraint -> !constraint.hasIds() || rowsByChunk.isEmpty())
-                    .map(RowConstraints::convert)
+                    .map(constraint -> constraint.hasRouted()
+                            ? RowConstraints.readRoutedInput(constraint.getRouted(), task)
+                            : RowConstraints.convert(constraint))
                     .forEach(stageConstraints::add);
         }
 

@@ -12,10 +12,17 @@ import org.skyshard.common.vector.MemoryTableData;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
+import org.skyshard.executor.output.ChunkRouter;
 
-/** The uploads and TAP_SCHEMA tables of the running queries, for the stages that run on this coordinator. */
+/** The uploads, TAP_SCHEMA tables and chunk routers of the running queries, for the stages that run on this coordinator. */
 public final class AttachedTables implements TableProvider {
     private final Map<QueryKey, Map<String, AttachedTable>> tablesByQuery = new ConcurrentHashMap<>();
+
+    private final Map<QueryKey, ChunkRouter> routersByQuery = new ConcurrentHashMap<>();
+
+    void addRouter(QueryKey query, ChunkRouter router) {
+        routersByQuery.put(query, router);
+    }
 
     void addQuery(QueryKey query, Map<String, AttachedTable> tables) {
         if (!tables.isEmpty()) {
@@ -25,6 +32,7 @@ public final class AttachedTables implements TableProvider {
 
     void removeQuery(QueryKey query) {
         tablesByQuery.remove(query);
+        routersByQuery.remove(query);
     }
 
     @Override
@@ -41,5 +49,15 @@ public final class AttachedTables implements TableProvider {
     @Override
     public int getIdColumn(TaskRequest request, String table) {
         return TableSchema.NO_COLUMN;
+    }
+
+    @Override
+    public ChunkRouter getChunkRouter(TaskRequest request) {
+        ChunkRouter router = routersByQuery.get(request.getQuery());
+        if (router == null) {
+            throw new SkyshardException(
+                    ErrorCode.CANCELLED, "query " + request.getQuery().getId() + " is not running");
+        }
+        return router;
     }
 }

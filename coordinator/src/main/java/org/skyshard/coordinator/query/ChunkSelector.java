@@ -13,6 +13,7 @@ import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.task.RowConstraints;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
@@ -25,7 +26,13 @@ import org.skyshard.storage.RowConstraint;
 /** Finds the chunks that each scan stage needs, and estimates what it reads in them. Thread-safe. */
 final class ChunkSelector {
     private static final double SKY_SQUARE_DEGREES = 41_253;
-    /** Above this many chunks, the estimate assumes that the chunks are of average size and are read whole. */
+    /** The density of the densest sky regions relative to the mean. */
+    private static final double SKY_SKEW = 20;
+
+    /** A lookup reads at most this many parent rows, on average, for each of its IDs or positions. */
+    private static final int MAXIMUM_ROWS_PER_TARGET = 1000;
+
+    /** Above this many chunks, the estimate assumes that the chunks are of average size. */
     private static final int MAXIMUM_INSPECTED_CHUNK_COUNT = 256;
 
     private final IdLocator locator;
@@ -34,6 +41,10 @@ final class ChunkSelector {
 
     ChunkSelector(IdLocator locator) {
         this.locator = locator;
+    }
+
+    ChunkPruner getPruner(ReleaseManifest manifest) {
+        return pruners.get(manifest);
     }
 
     Map<Integer, StageChunks> selectChunks(PreparedQuery query) throws InterruptedException {
@@ -49,8 +60,10 @@ final class ChunkSelector {
 
     private StageChunks selectChunks(PinnedRelease release, Stage stage) throws InterruptedException {
         ReleaseManifest manifest = release.getManifest();
-        List<RowConstraint> constraints =
-                stage.getConstraintsList().stream().map(RowConstraints::convert).toList();
+        List<RowConstraint> constraints = stage.getConstraintsList().stream()
+                .filter(constraint -> !constraint.hasRouted())
+                .map(RowConstraints::convert)
+                .toList();
         RowConstraint.Ids shortestList = null;
         for (RowConstraint constraint : constraints) {
             if (constraint instanceof RowConstraint.Ids ids
@@ -72,18 +85,19 @@ final class ChunkSelector {
     }
 
     private static double estimateParentRows(ReleaseManifest manifest, Stage stage, RoaringBitmap chunks) {
-        if (chunks.getCardinality() > MAXIMUM_INSPECTED_CHUNK_COUNT) {
-            return (double) manifest.getSchema().getTable(stage.getSliceTable()).rowCount()
-                    * chunks.getCardinality()
-                    / manifest.getChunkCount();
-        }
+        double tableRowCount =
+                (double) manifest.getSchema().getTable(stage.getSliceTable()).rowCount();
         double area = stage.getConstraintsList().stream()
-                .filter(ScanConstraint::hasRegions)
-                .mapToDouble(constraint -> constraint.getRegions().getRegionsList().stream()
-                        .mapToDouble(ChunkSelector::estimateArea)
-                        .sum())
+                .mapToDouble(constraint -> estimateArea(constraint, tableRowCount))
                 .min()
                 .orElse(SKY_SQUARE_DEGREES);
+        if (chunks.getCardinality() > MAXIMUM_INSPECTED_CHUNK_COUNT
+                || !Stages.getRoutedInputs(stage).isEmpty()) {
+            return tableRowCount
+                    * Math.min(
+                            (double) chunks.getCardinality() / manifest.getChunkCount(),
+                            SKY_SKEW * area / SKY_SQUARE_DEGREES);
+        }
         return chunks.stream()
                 .mapToDouble(chunk -> manifest.getRowCount(chunk, stage.getSliceTable())
                         * Math.min(
@@ -94,6 +108,39 @@ final class ChunkSelector {
                                                 2 * manifest.getChunk(chunk).getOrder())
                                         / SKY_SQUARE_DEGREES))
                 .sum();
+    }
+
+    /** Returns the square degrees that a constraint selects. A routed ID counts as the mean area of one row. */
+    private static double estimateArea(ScanConstraint constraint, double tableRowCount) {
+        ChunkRouting routing = constraint.getRouted().getRouting();
+        return switch (constraint.getKindCase()) {
+            case REGIONS ->
+                constraint.getRegions().getRegionsList().stream()
+                        .mapToDouble(ChunkSelector::estimateArea)
+                        .sum();
+            case ROUTED ->
+                constraint.getRouted().getEstimatedRowCount()
+                        * (routing.hasCircle()
+                                ? Math.PI * Math.pow(routing.getCircle().getRadius(), 2)
+                                : SKY_SQUARE_DEGREES / Math.max(1, tableRowCount));
+            case IDS, RANGE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
+        };
+    }
+
+    /** Returns true if a constraint is a short list of IDs or positions that select few rows each. */
+    private static boolean isLookup(Stage stage, RoaringBitmap chunks, double parentRowCount) {
+        return stage.getConstraintsList().stream().anyMatch(constraint -> {
+            long targetCount = switch (constraint.getKindCase()) {
+                case IDS -> constraint.getIds().getValuesCount();
+                case REGIONS -> constraint.getRegions().getRegionsCount();
+                case ROUTED -> constraint.getRouted().getEstimatedRowCount();
+                case RANGE, KIND_NOT_SET -> 0;
+            };
+            // The chunks of a routed input are not known yet.
+            long chunkCount = constraint.hasRouted() ? targetCount : chunks.getCardinality();
+            return chunkCount <= StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT
+                    && parentRowCount <= targetCount * MAXIMUM_ROWS_PER_TARGET;
+        });
     }
 
     /** Returns square degrees, within a factor of a few. */
@@ -138,6 +185,11 @@ final class ChunkSelector {
                 byteCount += table.statistics().get(column).byteCount() * scanFraction;
             }
         }
-        return new StageChunks(chunks, rowsByChunk, Math.round(rowCount), Math.round(byteCount));
+        return new StageChunks(
+                chunks,
+                rowsByChunk,
+                Math.round(rowCount),
+                Math.round(byteCount),
+                isLookup(stage, chunks, parentRowCount));
     }
 }

@@ -43,7 +43,11 @@ final class IdLocator {
     private final NodeHealth health;
     private final SchedulerSettings settings;
 
-    IdLocator(NodeRuntime runtime, NodeHealth health, SchedulerSettings settings) {
+    private final Lane lane;
+
+    /** A locator in the BULK lane serves long key lists: it hedges late, and its results give the key of each row. */
+    IdLocator(NodeRuntime runtime, NodeHealth health, SchedulerSettings settings, Lane lane) {
+        this.lane = lane;
         this.runtime = runtime;
         this.health = health;
         this.settings = settings;
@@ -76,7 +80,8 @@ final class IdLocator {
 
         Map<Integer, ChunkRows> execute() throws InterruptedException {
             long startNanos = System.nanoTime();
-            long waitNanos = settings.hedgeDelay().toNanos();
+            long waitNanos =
+                    lane == Lane.BULK ? RETRY_NANOS : settings.hedgeDelay().toNanos();
             askReplicas(missingKeys.keySet());
             while (!missingKeys.isEmpty()) {
                 Reply reply = replies.poll(waitNanos, TimeUnit.NANOSECONDS);
@@ -153,12 +158,13 @@ final class IdLocator {
         private void sendRequest(NodeInfo worker, Set<Integer> shards) {
             LocateIdsRequest.Builder request = LocateIdsRequest.newBuilder()
                     .setManifestHash(release.getManifest().getHash())
-                    .setTable(table);
+                    .setTable(table)
+                    .setReturnsKeys(lane == Lane.BULK);
             shards.forEach(shard -> request.addAllKeys(missingKeys.getOrDefault(shard, List.of())));
             awaitedWorkers.add(worker.id());
             health.recordRequest();
             Futures.addCallback(
-                    ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(worker, Lane.INTERACTIVE))
+                    ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(worker, lane))
                             .withExecutor(MoreExecutors.directExecutor())
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                             .locateIds(request.build()),

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import java.util.Map;
 import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -13,7 +14,7 @@ final class QueryClassifier {
 
     private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
     private static final int MAXIMUM_CHUNK_COUNT = 64;
-    private static final int MAXIMUM_LOOKUP_CHUNK_COUNT = 2000;
+
     private static final long MAXIMUM_ROW_LIMIT = 100_000;
 
     private QueryClassifier() {}
@@ -26,8 +27,7 @@ final class QueryClassifier {
             StageChunks chunks = stageChunks.get(id);
             if (chunks != null && !(stage.hasRowLimit() && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT)) {
                 if (stage.getConstraintsCount() == 0
-                        || chunks.chunks().getCardinality()
-                                > (chunks.rowsByChunk().isEmpty() ? MAXIMUM_CHUNK_COUNT : MAXIMUM_LOOKUP_CHUNK_COUNT)) {
+                        || (!chunks.isLookup() && countChunks(stage, chunks) > MAXIMUM_CHUNK_COUNT)) {
                     return false;
                 }
                 rowCount += chunks.estimatedRowCount();
@@ -39,5 +39,12 @@ final class QueryClassifier {
                     .sum();
         }
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
+    }
+
+    /** The chunks of a routed input are not known yet, so each of its rows counts as one. */
+    private static long countChunks(Stage stage, StageChunks chunks) {
+        return Stages.getRoutedInputs(stage).stream()
+                .mapToLong(RoutedInput::getEstimatedRowCount)
+                .reduce(chunks.chunks().getCardinality(), Math::min);
     }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -45,6 +46,7 @@ public final class QueryRunner {
     private final SchedulerSettings settings;
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
+    private final IdLocator bulkLocator;
     /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
     private final Semaphore scanStepPermits;
 
@@ -67,7 +69,8 @@ public final class QueryRunner {
         this.scanStepPermits =
                 new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
         this.settings = readSettings(runtime.getConfiguration().settings());
-        this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings));
+        this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings, Lane.INTERACTIVE));
+        this.bulkLocator = new IdLocator(runtime, health, settings, Lane.BULK);
         this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
         this.scanCount = runtime.getCounters().getCounter("scan_queries");
     }
@@ -113,6 +116,10 @@ public final class QueryRunner {
         snapshot.getStagesList()
                 .forEach(stage -> stage.getPartialsList().forEach(partial -> leases.addPartial(key, partial)));
         attachedTables.addQuery(key, query.attachedTables());
+        if (query.plan().getStagesList().stream()
+                .anyMatch(stage -> stage.getOutput().hasRouting())) {
+            attachedTables.addRouter(key, new ReleaseRouter(query.getPinnedRelease(), chunkSelector, bulkLocator));
+        }
         try {
             return new Run(key, query, stageChunks, explanation, snapshot, observer).execute(interactive);
         } finally {

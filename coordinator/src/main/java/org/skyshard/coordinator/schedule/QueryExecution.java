@@ -23,7 +23,8 @@ import org.skyshard.plan.Stages;
  *
  * <p>Invariants: a stage has tasks only while all its inputs are complete, and every accepted partial derives from the
  * currently accepted partials of its stage's inputs. The second holds because revoking a partial resets all stages
- * downstream of it. That matters when a rerun may give other rows, as a LIMIT without ORDER BY does.
+ * downstream of it. That matters when a rerun may give other rows, as a LIMIT without ORDER BY does. The
+ * exception is a stage that only reads an upload or VALUES, whose rerun is known to give the same rows.
  */
 public final class QueryExecution {
     private final QuerySpecification query;
@@ -261,10 +262,13 @@ public final class QueryExecution {
         reset[producer.id] = true;
         for (StageExecution stage : stages.subList(producer.id + 1, stages.size())) {
             if (stage.inputs.stream().anyMatch(input -> reset[input.id])) {
-                reset[stage.id] = true;
                 stage.cancelTasks();
-                stage.revoke(_ -> true);
                 stage.blocked = false;
+                // A rerun gives the same rows, so an upload that dies with its coordinator costs no accepted chunk.
+                if (!Stages.isRepeatable(producer.stage) || producer.stage.getKind() != Stage.Kind.SINGLE) {
+                    reset[stage.id] = true;
+                    stage.revoke(_ -> true);
+                }
             }
         }
     }

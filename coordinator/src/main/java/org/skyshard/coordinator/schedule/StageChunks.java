@@ -10,6 +10,14 @@ import org.skyshard.exchange.protocol.ChunkRows;
  * @param rowsByChunk the rows that an ID lookup needs; empty for any other stage
  * @param estimatedRowCount the number of rows that the stage reads
  * @param estimatedByteCount the size of the columns that the stage reads in those rows
+ * @param isLookup true if the stage reads a few rows for each of a short list of IDs or positions
  */
 public record StageChunks(
-        RoaringBitmap chunks, Map<Integer, ChunkRows> rowsByChunk, long estimatedRowCount, long estimatedByteCount) {}
+        RoaringBitmap chunks,
+        Map<Integer, ChunkRows> rowsByChunk,
+        long estimatedRowCount,
+        long estimatedByteCount,
+        boolean isLookup) {
+    /** The most chunks that an interactive stage reads for a list of IDs or positions. */
+    public static final int MAXIMUM_LOOKUP_CHUNK_COUNT = 2000;
+}

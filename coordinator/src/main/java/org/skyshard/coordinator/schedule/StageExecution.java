@@ -13,7 +13,9 @@ import org.skyshard.coordinator.protocol.ExecutionSnapshot.StageSnapshot;
 import org.skyshard.exchange.ChunkLedger;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
 
 /** The ledger and the running tasks of one stage. */
 final class StageExecution {
@@ -63,6 +65,22 @@ final class StageExecution {
             recordPartial(partial);
         }
         return accepted;
+    }
+
+    /** Accepts, as an empty partial, the chunks for which a routed input has no row. Requires complete inputs. */
+    void skipUnroutedChunks() {
+        for (RoutedInput routed : Stages.getRoutedInputs(stage)) {
+            RoaringBitmap chunks = ledger.getMissingUnits();
+            inputs.stream()
+                    .filter(input -> input.id == routed.getStage())
+                    .flatMap(input -> input.getOutput().stream())
+                    .forEach(partial -> chunks.andNot(UnitSets.decode(partial.getRoutedChunks())));
+            if (!chunks.isEmpty()) {
+                accept(
+                        chunks,
+                        Partial.newBuilder().setUnits(UnitSets.encode(chunks)).build());
+            }
+        }
     }
 
     private void recordPartial(Partial partial) {

@@ -3,6 +3,13 @@ package org.skyshard.coordinator.schedule;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.plan.Stages;
 
 /** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
 final class TaskDispatcher {
@@ -36,10 +43,20 @@ final class TaskDispatcher {
         if (stage.blocked && !query.interactive() && !isRetryDue(stage)) {
             return;
         }
+        stage.skipUnroutedChunks();
         RoaringBitmap units = stage.getUnassignedUnits();
+        boolean isLookup = query.interactive()
+                && stage.isChunkStage()
+                && Objects.requireNonNull(query.stageChunks().get(stage.id)).isLookup();
+        if (query.interactive()
+                && !Stages.getRoutedInputs(stage.stage).isEmpty()
+                && units.getCardinality() > StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT) {
+            throw new DemotionException();
+        }
         boolean probing = query.interactive()
                 && stage.isChunkStage()
                 && stage.stage.hasRowLimit()
+                && !isLookup
                 && stage.getLedger().getPlannedCount() > MAXIMUM_INTERACTIVE_CHUNK_COUNT;
         if (probing) {
             if (!stage.tasks.isEmpty()) {

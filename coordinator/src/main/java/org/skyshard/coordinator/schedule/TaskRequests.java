@@ -46,10 +46,15 @@ final class TaskRequests {
                 .setStageTaskCount(taskCount)
                 .setInlineByteLimit(inlineByteLimit);
         for (StageExecution input : stage.inputs) {
-            boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER;
-            PartialList.Builder partials = PartialList.newBuilder().setPartitioned(partitioned);
+            boolean routed = input.stage.getOutput().hasRouting();
+            boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER && !routed;
+            PartialList.Builder partials =
+                    PartialList.newBuilder().setPartitioned(partitioned).setRouted(routed);
             for (Partial partial : outputsByStage.computeIfAbsent(input.id, _ -> input.getOutput())) {
-                partials.addPartials(partitioned ? selectPartitions(partial, units) : partial);
+                partials.addPartials(
+                        routed
+                                ? selectChunks(partial, units)
+                                : partitioned ? selectPartitions(partial, units) : partial);
             }
             request.putInputs(input.id, partials.build());
         }
@@ -63,6 +68,13 @@ final class TaskRequests {
             });
         }
         return request.build();
+    }
+
+    private static Partial selectChunks(Partial partial, RoaringBitmap chunks) {
+        RoaringBitmap routedChunks = RoaringBitmap.and(UnitSets.decode(partial.getRoutedChunks()), chunks);
+        return selectPartitions(partial, routedChunks).toBuilder()
+                .setRoutedChunks(UnitSets.encode(routedChunks))
+                .build();
     }
 
     private static Partial selectPartitions(Partial partial, RoaringBitmap partitions) {

@@ -61,6 +61,7 @@ final class UnitAssigner {
         String localId = environment.getLocalNodeId();
         boolean local = stage.stage.getKind() == Stage.Kind.SINGLE
                 && (Stages.hasScan(stage.stage, Scan.Source.ATTACHED)
+                        || stage.stage.getOutput().hasRouting()
                         || !Stages.hasScan(stage.stage, Scan.Source.REPLICATED)
                                 && !stage.failures.isExcluded(localId, 0)
                                 && getInputBytes(stage) <= MAXIMUM_LOCAL_INPUT_BYTES);

@@ -104,7 +104,7 @@ final class Simulation {
                 plan,
                 "dr1",
                 "hash",
-                Map.of(0, new StageChunks(RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0)),
+                Map.of(0, new StageChunks(RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0, false)),
                 new ChunkReplicas() {
                     @Override
                     public List<String> getWorkers(int chunk) {

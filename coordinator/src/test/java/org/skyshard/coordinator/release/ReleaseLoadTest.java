@@ -2,6 +2,7 @@ package org.skyshard.coordinator.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
@@ -119,8 +120,8 @@ class ReleaseLoadTest {
                     .distinct()
                     .toList()) {
                 assertThat(reference.findId(parent, id))
-                        .containsExactly(
-                                new RowLocation(chunk, ids.contains(id) ? ids.indexOf(id) : RowLocation.ORPHANS));
+                        .extracting(RowLocation::chunkId, RowLocation::row)
+                        .containsExactly(tuple(chunk, ids.contains(id) ? ids.indexOf(id) : RowLocation.ORPHANS));
             }
         }
     }

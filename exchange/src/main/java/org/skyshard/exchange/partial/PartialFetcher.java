@@ -2,7 +2,9 @@ package org.skyshard.exchange.partial;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
@@ -11,11 +13,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.executor.output.RoutedRowSource;
 
 /** Fetches one partition of partial results from wherever they are: inline, on this node or on others. */
 public final class PartialFetcher {
@@ -23,22 +28,34 @@ public final class PartialFetcher {
     private final QueryScopes scopes;
     private final int directHolderLimit;
     private final LongAdder relayedTransferCount;
+    private final LongAdder routedRowCount;
 
     public PartialFetcher(NodeRuntime runtime, QueryScopes scopes) {
         this.runtime = runtime;
         this.scopes = scopes;
         this.directHolderLimit = runtime.getConfiguration().settings().getInt("query.direct_producers", 100);
         this.relayedTransferCount = runtime.getCounters().getCounter("relayed_transfers");
+        this.routedRowCount = runtime.getCounters().getCounter("routed_rows_received");
     }
 
     /** Returns the input of one of the {@code consumerCount} tasks of a stage. */
     public PartialReader openInput(String queryId, List<Partial> partials, int partition, int consumerCount) {
         return new PartialReader(openSequence(
-                queryId, Transfer.planRelayed(partials, directHolderLimit, scopes.nodeId, consumerCount), partition));
+                queryId,
+                Transfer.planRelayed(partials, directHolderLimit, scopes.nodeId, consumerCount),
+                List.of(partition)));
     }
 
-    FrameStream openDirect(String queryId, List<Partial> partials, int partition) {
-        return openSequence(queryId, Transfer.planDirect(partials), partition);
+    /** Returns the rows that the partial of a CHUNK output has for its {@code routed_chunks}. */
+    public BatchSource openRoutedInput(String queryId, Partial partial) {
+        List<Integer> chunks =
+                Ints.asList(UnitSets.decode(partial.getRoutedChunks()).toArray());
+        return new RoutedRowSource(
+                new PartialReader(openDirect(queryId, List.of(partial), chunks)), routedRowCount::add);
+    }
+
+    FrameStream openDirect(String queryId, List<Partial> partials, List<Integer> partitions) {
+        return openSequence(queryId, Transfer.planDirect(partials), partitions);
     }
 
     /**
@@ -50,7 +67,7 @@ public final class PartialFetcher {
         if (partials.stream().anyMatch(partial -> !partial.getHolderId().equals(scopes.nodeId))) {
             relayedTransferCount.increment();
         }
-        FrameStream stream = openDirect(request.getQueryId(), partials, request.getPartition());
+        FrameStream stream = openDirect(request.getQueryId(), partials, request.getPartitionsList());
         return new AbstractIterator<>() {
             private boolean failed;
 
@@ -73,25 +90,27 @@ public final class PartialFetcher {
         };
     }
 
-    private FrameStream openSequence(String queryId, List<Transfer> transfers, int partition) {
-        return new TransferSequence(transfers, transfer -> openTransfer(queryId, transfer, partition));
+    private FrameStream openSequence(String queryId, List<Transfer> transfers, List<Integer> partitions) {
+        return new TransferSequence(transfers, transfer -> openTransfer(queryId, transfer, partitions));
     }
 
-    private FrameStream openTransfer(String queryId, Transfer transfer, int partition) {
+    private FrameStream openTransfer(String queryId, Transfer transfer, List<Integer> partitions) {
         Partial contact = transfer.contact();
         String holderId = contact.getHolderId();
         if (holderId.isEmpty()) {
             return new LocalFrames(
                     contact,
-                    () -> List.of(contact.getInlinePartitionsOrDefault(partition, ByteString.EMPTY))
-                            .iterator());
+                    () -> Iterators.transform(
+                            partitions.iterator(),
+                            partition -> contact.getInlinePartitionsOrDefault(partition, ByteString.EMPTY)));
         }
         if (holderId.equals(scopes.nodeId)) {
             return transfer.partials().size() > 1
-                    ? openDirect(queryId, transfer.partials(), partition)
+                    ? openDirect(queryId, transfer.partials(), partitions)
                     : new LocalFrames(
                             contact,
-                            () -> scopes.getFile(queryId, contact.getName()).readPartition(partition));
+                            () -> Iterators.concat(Iterators.transform(
+                                    partitions.iterator(), scopes.getFile(queryId, contact.getName())::readPartition)));
         }
         return new RemoteFrames(
                 transfer,
@@ -100,7 +119,7 @@ public final class PartialFetcher {
                         .readPartials(ReadPartialsRequest.newBuilder()
                                 .setQueryId(queryId)
                                 .addAllPartials(transfer.partials())
-                                .setPartition(partition)
+                                .addAllPartitions(partitions)
                                 .build()));
     }
 

@@ -16,7 +16,7 @@ public final class PartialReader implements BatchSource {
 
     /** Reads each partial from its holder. */
     public PartialReader(PartialFetcher fetcher, String queryId, List<Partial> partials, int partition) {
-        this(fetcher.openDirect(queryId, partials, partition));
+        this(fetcher.openDirect(queryId, partials, List.of(partition)));
     }
 
     PartialReader(FrameStream stream) {

@@ -1,16 +1,20 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.protocol.PartialOrBuilder;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.executor.MemoryBudget;
 
@@ -129,6 +133,14 @@ public final class QueryScopes {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, nodeId + " does not hold partial result " + name);
         }
         return file;
+    }
+
+    /** Returns the non-empty partitions of a partial that this node has sealed. */
+    public RoaringBitmap listPartitions(String queryId, PartialOrBuilder partial) {
+        Set<Integer> partitions = partial.getHolderId().isEmpty()
+                ? partial.getInlinePartitionsMap().keySet()
+                : getFile(queryId, partial.getName()).extentsByPartition().keySet();
+        return RoaringBitmap.bitmapOfUnordered(Ints.toArray(partitions));
     }
 
     public synchronized int getScopeCount() {

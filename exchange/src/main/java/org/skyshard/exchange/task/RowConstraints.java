@@ -1,12 +1,22 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.Region;
+import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.storage.IdKeys;
 import org.skyshard.storage.RowConstraint;
@@ -15,6 +25,28 @@ import org.skyshard.storage.RowConstraint;
 public final class RowConstraints {
     private RowConstraints() {}
 
+    /** Returns the constraint that the rows which a task receives from a routed input put on the scanned rows. */
+    public static RowConstraint readRoutedInput(RoutedInput input, RunningTask task) {
+        ChunkRouting routing = input.getRouting();
+        List<SkyRegion> cones = new ArrayList<>();
+        LongStream.Builder keys = LongStream.builder();
+        try (BatchSource source = task.openInput(input.getStage(), 0)) {
+            for (Batch batch : Batches.readAll(source)) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    if (routing.hasCircle()) {
+                        cones.add(Objects.requireNonNull(ChunkRouter.createCone(routing.getCircle(), batch, row)));
+                    } else {
+                        keys.add(IdKeys.getKey(batch.getColumn(routing.getIdColumn()), row));
+                    }
+                }
+            }
+        }
+        return routing.hasCircle()
+                ? new RowConstraint.Regions(routing.getTable(), cones)
+                : new RowConstraint.Ids(routing.getTable(), keys.build().toArray());
+    }
+
+    /** The constraint must not be a routed input. */
     public static RowConstraint convert(ScanConstraint constraint) {
         String table = constraint.getTable();
         return switch (constraint.getKindCase()) {
@@ -38,7 +70,9 @@ public final class RowConstraints {
                         constraint.getRange().getColumn(),
                         constraint.getRange().getMinimum(),
                         constraint.getRange().getMaximum());
-            case KIND_NOT_SET -> throw new IllegalArgumentException("the constraint on " + table + " has no kind");
+            case ROUTED, KIND_NOT_SET ->
+                throw new IllegalArgumentException(
+                        "the constraint on " + table + " has kind " + constraint.getKindCase());
         };
     }
 

@@ -17,10 +17,12 @@ import org.skyshard.exchange.partial.PartialWriter;
 import org.skyshard.exchange.partial.QueryScope;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.FragmentContext;
 import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.output.ChunkRouter;
 import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.Stage;
 import org.slf4j.Logger;
@@ -96,6 +98,10 @@ public final class RunningTask implements FragmentContext {
         }
         Partial.Builder partial =
                 writer.seal(limit).setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
+        if (stage.getOutput().hasRouting()) {
+            partial.setRoutedChunks(UnitSets.encode(
+                    executor.scopes.listPartitions(request.getQuery().getId(), partial)));
+        }
         return TaskEvent.newBuilder().setPartial(partial);
     }
 
@@ -274,16 +280,21 @@ public final class RunningTask implements FragmentContext {
 
     @Override
     public BatchSource openInput(int stageId, int partition) {
+        PartialList input = request.getInputsOrThrow(stageId);
+        if (input.getRouted() && input.getPartialsCount() > 0) {
+            return executor.getFetcher().openRoutedInput(request.getQuery().getId(), input.getPartials(0));
+        }
         return executor.getFetcher()
-                .openInput(
-                        request.getQuery().getId(),
-                        request.getInputsOrThrow(stageId).getPartialsList(),
-                        partition,
-                        request.getStageTaskCount());
+                .openInput(request.getQuery().getId(), input.getPartialsList(), partition, request.getStageTaskCount());
     }
 
     @Override
     public boolean isGatherOutput(int stageId) {
         return !request.getInputsOrThrow(stageId).getPartitioned();
+    }
+
+    @Override
+    public ChunkRouter getChunkRouter() {
+        return executor.tables.getChunkRouter(request);
     }
 }

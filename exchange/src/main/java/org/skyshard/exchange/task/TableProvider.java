@@ -3,6 +3,7 @@ package org.skyshard.exchange.task;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.executor.output.ChunkRouter;
 
 /** The tables that a node can scan outside chunks: replicated ones on a worker, attached ones on a coordinator. */
 public interface TableProvider {
@@ -13,4 +14,9 @@ public interface TableProvider {
 
     /** Receives each failure of a task, so that a damaged file can be repaired. */
     default void reportFailure(String manifestHash, SkyshardException failure) {}
+
+    /** Returns the router to the chunks of the task's release. Only the coordinator that owns the query has one. */
+    default ChunkRouter getChunkRouter(TaskRequest request) {
+        throw new UnsupportedOperationException("only the query's owner routes rows to chunks");
+    }
 }

@@ -14,6 +14,7 @@ import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
+import org.skyshard.executor.output.RoutingOperator;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
@@ -44,7 +45,10 @@ public final class CompiledFragment implements Fragment {
 
     @Override
     public FragmentInstance createInstance(OutputSink sink) {
-        return new CompiledInstance(this, stage.getRoot(), new OutputPartitioner(stage, context, sink), true);
+        Operator output = stage.getOutput().hasRouting()
+                ? new RoutingOperator(stage, context, sink)
+                : new OutputPartitioner(stage, context, sink);
+        return new CompiledInstance(this, stage.getRoot(), output, true);
     }
 
     @Override

@@ -117,12 +117,13 @@ class CatalogGeneratorTest {
         for (int id = 0; id < chunks.size(); id++) {
             for (List<Object> detection : chunks.get(id).detections) {
                 if (detection.get(1) instanceof Long parentId) {
-                    expected.put(IdKeys.getKey(parentId), new RowLocation(id, RowLocation.ORPHANS));
+                    expected.put(
+                            IdKeys.getKey(parentId), new RowLocation(IdKeys.getKey(parentId), id, RowLocation.ORPHANS));
                 }
             }
             for (int row = 0; row < chunks.get(id).objects.size(); row++) {
-                expected.put(
-                        IdKeys.getKey((long) chunks.get(id).objects.get(row).getFirst()), new RowLocation(id, row));
+                long key = IdKeys.getKey((long) chunks.get(id).objects.get(row).getFirst());
+                expected.put(key, new RowLocation(key, id, row));
             }
         }
         List<Map.Entry<Long, RowLocation>> actual = new ArrayList<>();
@@ -131,7 +132,7 @@ class CatalogGeneratorTest {
                 .forEach(shard -> GENERATOR
                         .generateIndexShard(map, shard, shardCount, (key, chunk, row) -> {
                             assertThat(IdKeys.getShard(key, shardCount)).isEqualTo(shard);
-                            actual.add(Map.entry(key, new RowLocation(chunk, row)));
+                            actual.add(Map.entry(key, new RowLocation(key, chunk, row)));
                         })
                         .forEach((sql, total) -> totals.merge(sql, total, BigInteger::add)));
         assertThat(actual).hasSizeGreaterThan(6200).isEqualTo(List.copyOf(expected.entrySet()));

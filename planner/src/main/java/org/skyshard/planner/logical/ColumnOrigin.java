@@ -76,4 +76,20 @@ public record ColumnOrigin(Relation.Scan scan, int index) {
         }
         return values;
     }
+
+    /** Returns the least and the greatest value of a numeric column of an attached table; nothing if all are NULL. */
+    public double[] findExtremes() {
+        double minimum = Double.POSITIVE_INFINITY;
+        double maximum = Double.NEGATIVE_INFINITY;
+        for (Batch batch : scan.batches()) {
+            ColumnVector vector = batch.getColumn(index);
+            for (int row = 0; row < batch.rowCount(); row++) {
+                if (vector.getObject(row) instanceof Number number) {
+                    minimum = Math.min(minimum, number.doubleValue());
+                    maximum = Math.max(maximum, number.doubleValue());
+                }
+            }
+        }
+        return minimum <= maximum ? new double[] {minimum, maximum} : new double[0];
+    }
 }

@@ -18,7 +18,7 @@ public final class KnownRows {
      * Returns a superset of the tuples without NULLs that the expressions have in the relation, if they are columns of
      * one table of at most {@code maximumRows} known rows, or widening casts of such columns.
      */
-    public static Optional<List<List<Constant>>> find(Relation relation, List<Scalar> values, int maximumRows) {
+    public static Optional<List<List<Constant>>> find(Relation relation, List<Scalar> values, long maximumRows) {
         if (!values.stream().allMatch(value -> Scalars.removeWideningCasts(value) instanceof Column)) {
             return Optional.empty();
         }

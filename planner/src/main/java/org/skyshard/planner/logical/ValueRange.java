@@ -49,7 +49,7 @@ public record ValueRange(double minimum, double maximum) {
                 }
                 ColumnStatistics statistics = origin.getStatistics();
                 yield statistics == null
-                        ? encloseConstants(origin.readValues())
+                        ? enclose(origin.findExtremes())
                         : enclose(statistics.minimum(), statistics.maximum());
             }
             case Relation.Values(var columns, var rows) -> {

@@ -16,7 +16,6 @@ import org.skyshard.plan.JoinType;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.RegionUnion;
 import org.skyshard.plan.ScanConstraint;
-import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.KnownRows;
@@ -35,10 +34,6 @@ import org.skyshard.planner.scalar.Types;
  * conditions that reject NULL are used, so a row that an outer or anti join invents never causes pruning.
  */
 final class ConstraintExtractor {
-    /** The largest table of constants that is turned into an ID list or into cones. */
-    private static final int MAXIMUM_JOIN_IDS = 100_000;
-
-    private static final int MAXIMUM_JOIN_CONES = 2_000;
 
     private final Distribution.Chunked chunked;
 
@@ -65,8 +60,8 @@ final class ConstraintExtractor {
         return constraints;
     }
 
-    /** Derives constraints on the left input from a right input that is an upload, VALUES or confined to cones. */
-    List<ScanConstraint> extractFromJoin(JoinInputs inputs) {
+    /** Derives constraints on the left input from a right input of at most {@code maximumRows} known rows, or in cones. */
+    List<ScanConstraint> extractFromJoin(JoinInputs inputs, long maximumRows) {
         Relation.Join join = inputs.join();
         List<ScanConstraint> constraints = new ArrayList<>();
         if (join.type() != JoinType.INNER && join.type() != JoinType.SEMI) {
@@ -74,8 +69,8 @@ final class ConstraintExtractor {
         }
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = chunked.findSource(key.left());
-            if (source != null && isExactId(key.left()) && !inputs.matchesNulls(key)) {
-                KnownRows.find(join.right(), List.of(key.right()), MAXIMUM_JOIN_IDS)
+            if (source != null && chunked.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
+                KnownRows.find(join.right(), List.of(key.right()), maximumRows)
                         .ifPresent(rows -> constraints.add(createIds(
                                 source, rows.stream().map(List::getFirst).toList())));
             }
@@ -92,7 +87,7 @@ final class ConstraintExtractor {
             KnownRows.find(
                             join.right(),
                             List.of(distance.second().ra(), distance.second().dec()),
-                            MAXIMUM_JOIN_CONES)
+                            maximumRows)
                     .map(rows -> rows.stream()
                             .filter(row -> !row.get(0).isNull() && !row.get(1).isNull())
                             .map(row -> createCone(row.get(0), row.get(1), radius))
@@ -153,7 +148,7 @@ final class ConstraintExtractor {
             }
         } else if (call.function() == Function.OR) {
             addUnions(call.arguments(), constraints);
-        } else if (isEqualityWithConstants(call) && isExactId(call.getArgument(0))) {
+        } else if (isEqualityWithConstants(call) && chunked.isIndexedId(call.getArgument(0))) {
             constraints.add(createIds(
                     Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
                     call.arguments().stream().skip(1).map(Constant.class::cast).toList()));
@@ -240,10 +235,6 @@ final class ConstraintExtractor {
     private static boolean isEqualityWithConstants(Call call) {
         return (call.function() == Function.EQUAL || call.function() == Function.IN)
                 && call.getArgument(1) instanceof Constant;
-    }
-
-    private boolean isExactId(Scalar value) {
-        return chunked.isParentId(value) && value.type() != ValueType.DECIMAL;
     }
 
     private Distribution.@Nullable StoredColumn findSlicePosition(DistanceCondition.Position position) {

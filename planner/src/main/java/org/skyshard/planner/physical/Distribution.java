@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -83,6 +84,11 @@ sealed interface Distribution {
         boolean isParentId(Scalar value) {
             StoredColumn source = findSource(value);
             return source != null && source.isParentId() && (value instanceof Column || Types.isInteger(value.type()));
+        }
+
+        /** Returns true if the value is the parent ID, in a type that the ID index accepts. */
+        boolean isIndexedId(Scalar value) {
+            return isParentId(value) && value.type() != ValueType.DECIMAL;
         }
 
         /** Returns the ra column if the position is the stored position of one row of a table. */

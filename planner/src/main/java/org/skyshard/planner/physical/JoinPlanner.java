@@ -118,15 +118,19 @@ final class JoinPlanner {
                 : inputs.left();
         return StagePlanner.mapBranches(probes, probe -> {
             Distribution distribution = probe.distribution();
+            JoinRouting.Result routed = null;
             boolean inlined = gathered.isScanChain() && !placement.scansAttached();
             if (distribution instanceof Distribution.Single single) {
                 Distribution.Single merged = single.merge(placement);
                 inlined = merged != null && probes.size() == 1;
                 distribution = merged != null && inlined ? merged : single;
             } else if (distribution instanceof Distribution.Chunked chunked) {
-                distribution = chunked.addConstraints(new ConstraintExtractor(chunked).extractFromJoin(inputs));
+                Distribution.Chunked pruned = chunked.addConstraints(new ConstraintExtractor(chunked)
+                        .extractFromJoin(inputs, stages.getOptions().constantRows()));
+                routed = new JoinRouting(inputs, pruned, stages, estimator).route(gathered);
+                distribution = routed == null ? pruned : pruned.addConstraints(routed.constraints());
             }
-            Fragment build = inlined ? gathered : stages.materialize(gathered);
+            Fragment build = routed != null ? routed.build() : inlined ? gathered : stages.materialize(gathered);
             return byDistance
                     ? inputs.createNeighborJoin(probe, build, List.of(), distribution)
                     : inputs.createHashJoin(probe, build, inputs.condition().keys(), false, distribution);

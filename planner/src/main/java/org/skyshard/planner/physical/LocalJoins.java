@@ -112,7 +112,10 @@ final class LocalJoins {
     private static int rankOrientation(Fragment joined, Set<Column> groupingKeys) {
         Distribution.Chunked chunked = (Distribution.Chunked) joined.distribution();
         return (chunked.constraints().stream().anyMatch(ScanConstraint::hasIds) ? 4 : 0)
-                + (chunked.constraints().stream().anyMatch(ScanConstraint::hasRegions) ? 2 : 0)
+                + (chunked.constraints().stream()
+                                .anyMatch(constraint -> constraint.hasRegions() || constraint.hasRouted())
+                        ? 2
+                        : 0)
                 + (groupingKeys.stream().anyMatch(chunked::isParentId) ? 1 : 0);
     }
 

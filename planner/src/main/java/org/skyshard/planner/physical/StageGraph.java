@@ -2,6 +2,7 @@ package org.skyshard.planner.physical;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.QueryPlan;
@@ -91,6 +92,15 @@ final class StageGraph {
                 .setSampleStage(materialize(sample).node().getStageInput().getStage())
                 .build();
         return partition(branches, output, List.of());
+    }
+
+    /** Ends a fragment that can run on the coordinator, and returns a fragment that reads the rows of a task's chunks. */
+    Fragment partitionByChunk(Fragment fragment, ChunkRouting routing) {
+        StageOutput output = StageOutput.newBuilder()
+                .setKind(StageOutput.Kind.CHUNK)
+                .setRouting(routing)
+                .build();
+        return exchange(fragment, output, Distribution.UNPLACED);
     }
 
     /** Returns enough partitions to bound their size, and to use up to 16 workers even for a small exchange. */

@@ -1,0 +1,117 @@
+package org.skyshard.coordinator.query;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Cone;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.ingest.partition.ChunkMap;
+import org.skyshard.plan.ChunkRouting;
+import org.skyshard.storage.ChunkPruner;
+import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.RowConstraint;
+
+/** Routes rows to the chunks of a query's release: positions by the chunk map, and IDs through the ID index. */
+final class ReleaseRouter implements ChunkRouter {
+    /** Sorted keys are sent in ranges, so that each index page is read once and each request is short. */
+    private static final int KEYS_PER_REQUEST = 8192;
+
+    private static final int CONCURRENT_REQUEST_COUNT = 8;
+
+    private static final LoadingCache<ReleaseManifest, ChunkMap> CHUNK_MAPS =
+            Caffeine.newBuilder().weakKeys().maximumSize(16).build(ReleaseRouter::createChunkMap);
+
+    private final PinnedRelease release;
+    private final ChunkSelector selector;
+    private final IdLocator locator;
+
+    ReleaseRouter(PinnedRelease release, ChunkSelector selector, IdLocator locator) {
+        this.release = release;
+        this.selector = selector;
+        this.locator = locator;
+    }
+
+    @Override
+    public void routeRows(ChunkRouting routing, Batch rows, RouteConsumer routes) {
+        TableSchema table = release.getManifest().getSchema().getTable(routing.getTable());
+        if (routing.hasCircle()) {
+            routeCircles(table, routing.getCircle(), rows, routes);
+        } else {
+            routeIds(table, rows.getColumn(routing.getIdColumn()), rows.rowCount(), routes);
+        }
+    }
+
+    private void routeCircles(TableSchema table, ChunkRouting.Circle circle, Batch rows, RouteConsumer routes) {
+        ChunkMap chunkMap = CHUNK_MAPS.get(release.getManifest());
+        ChunkPruner pruner = selector.getPruner(release.getManifest());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int currentRow = row;
+            Cone cone = ChunkRouter.createCone(circle, rows, row);
+            if (cone != null && table.kind() == TableKind.PARTITIONED) {
+                long index = Healpix.getIndex(Healpix.MAX_ORDER, cone.ra(), cone.dec());
+                routes.addRoute(row, chunkMap.findChunk(index));
+                chunkMap.visitOverlapChunks(
+                        cone.ra(), cone.dec(), index, cone.radius(), chunk -> routes.addRoute(currentRow, chunk));
+            } else if (cone != null) {
+                // A child row can lie outside its chunk's cell, so the chunks' actual bounds decide.
+                pruner.findRegionChunks(new RowConstraint.Regions(table.name(), List.of(cone)))
+                        .forEach((int chunk) -> routes.addRoute(currentRow, chunk));
+            }
+        }
+    }
+
+    private void routeIds(TableSchema table, ColumnVector ids, int rowCount, RouteConsumer routes) {
+        // The rows of each key are a linked list that ends at -1.
+        Long2IntOpenHashMap lastRows = new Long2IntOpenHashMap(rowCount);
+        lastRows.defaultReturnValue(-1);
+        int[] previousRows = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            if (!ids.isNull(row)) {
+                previousRows[row] = lastRows.put(IdKeys.getKey(ids, row), row);
+            }
+        }
+        long[] keys = lastRows.keySet().toLongArray();
+        Arrays.sort(keys);
+        IntStream.range(0, Math.ceilDiv(keys.length, KEYS_PER_REQUEST))
+                .mapToObj(range -> Arrays.copyOfRange(
+                        keys, range * KEYS_PER_REQUEST, Math.min(keys.length, (range + 1) * KEYS_PER_REQUEST)))
+                .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, range -> locateKeys(table, range)))
+                .flatMap(Collection::stream)
+                .forEach(located -> {
+                    for (int index = 0; index < located.getKeysCount(); index++) {
+                        for (int row = lastRows.get(located.getKeys(index)); row >= 0; row = previousRows[row]) {
+                            routes.addRoute(row, located.getChunk());
+                        }
+                    }
+                });
+    }
+
+    private Collection<ChunkRows> locateKeys(TableSchema table, long[] keys) {
+        try {
+            return locator.locateKeys(release, table.getSliceTable(), keys).values();
+        } catch (InterruptedException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private static ChunkMap createChunkMap(ReleaseManifest manifest) {
+        return new ChunkMap(IntStream.range(0, manifest.getChunkCount())
+                .mapToObj(manifest::getChunk)
+                .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))
+                .toArray());
+    }
+}
