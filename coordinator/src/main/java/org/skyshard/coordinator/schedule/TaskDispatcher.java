@@ -1,14 +1,9 @@
 package org.skyshard.coordinator.schedule;
 
 import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
-import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.plan.Stages;
 
 /** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
