@@ -29,6 +29,8 @@
     <maven.compiler.target>25</maven.compiler.target>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
+    <!-- Concurrent test JVMs: one for every 5 cores, since a test class may run a whole cluster. -->
+    <forkCount>0.2C</forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:OperatorPrecedence:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:ReferenceEquality:OFF -Xep:InlineMeSuggester:OFF -Xep:AddNullMarkedToPackageInfo:OFF -XepIgnoreUnknownCheckNames -XepOpt:NullAway:AnnotatedPackages=org.skyshard</errorprone.options>
   </properties>
   <dependencyManagement>
