@@ -6,6 +6,8 @@ import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.forwarding.PeerService;
+import org.skyshard.coordinator.forwarding.QueryRouter;
 import org.skyshard.coordinator.job.JobManager;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -26,7 +28,9 @@ public final class CoordinatorNode implements AutoCloseable {
     private final NodeRuntime runtime;
     private final TaskExecutor localExecutor;
     private final QueryPreparer preparer;
-    private final SynchronousQueries queries;
+
+    private final QueryRouter router;
+    private final PeerService peerService;
     private final JobManager jobs;
     private final ReleaseService releases;
     private final List<PeriodicTask> periodicTasks;
@@ -43,8 +47,11 @@ public final class CoordinatorNode implements AutoCloseable {
         });
         this.preparer = new QueryPreparer(runtime);
         QueryRunner runner = new QueryRunner(runtime, health, localExecutor, attachedTables, leases, admission);
-        this.queries = new SynchronousQueries(runtime, preparer, runner, leases, localExecutor.getFetcher());
+        SynchronousQueries queries =
+                new SynchronousQueries(runtime, preparer, runner, leases, localExecutor.getFetcher());
+        this.router = new QueryRouter(runtime, health, queries);
         this.jobs = new JobManager(runtime, clock, preparer, runner, leases, localExecutor.getFetcher());
+        this.peerService = new PeerService(runtime, health, router, queries, jobs::openResult);
         this.releases = new ReleaseService(runtime);
         this.periodicTasks = List.of(
                 new PeriodicTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
@@ -73,7 +80,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public void start() {
         runtime.addService(new TaskService(localExecutor));
+        runtime.addService(peerService);
         preparer.warmUp();
+        router.start();
         periodicTasks.forEach(PeriodicTask::start);
         jobs.start();
     }
@@ -83,7 +92,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public QueryService getQueryService() {
-        return queries;
+        return router;
     }
 
     public ReleaseService getReleaseService() {
@@ -96,6 +105,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void close() {
+        router.close();
         releases.close();
         jobs.close();
         periodicTasks.forEach(PeriodicTask::close);

@@ -127,6 +127,9 @@ final class ClusterBackend implements TapBackend {
         if (membership.getWorkers().isEmpty()) {
             problems.add("no worker is registered");
         }
+        if (queryService.isIsolated()) {
+            problems.add("no other node answers this coordinator");
+        }
         return problems;
     }
 }

@@ -111,7 +111,7 @@ public final class TapServer implements AutoCloseable {
                 context.recorder()::countResponse);
         List.of(
                         new SyncRoutes(backend.getQueryService(), addResource(new DisconnectMonitor()), context),
-                        new JobReadRoutes(backend.getJobService(), context),
+                        new JobReadRoutes(backend.getJobService(), backend.getQueryService(), context),
                         new JobWriteRoutes(backend.getJobService(), context),
                         new VosiRoutes(
                                 backend, new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes)),

@@ -2,6 +2,7 @@ package org.skyshard.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -53,7 +54,12 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Starts a cluster whose JVMs use only the fast-starting compiler; {@code settings} apply to all nodes. */
     public static ProcessCluster startCluster(
-            Path directory, int metadataCount, int coordinatorCount, int workerCount, Map<String, String> settings)
+            Path directory,
+            int metadataCount,
+            int coordinatorCount,
+            int workerCount,
+            Map<String, String> settings,
+            String... jvmOptions)
             throws IOException {
         return new ProcessCluster(
                 directory,
@@ -67,7 +73,7 @@ public final class ProcessCluster implements AutoCloseable {
                         WORKER_HEAP_BYTES,
                         COORDINATOR_HEAP_BYTES,
                         settings,
-                        List.of("-XX:TieredStopAtLevel=1")));
+                        Lists.asList("-XX:TieredStopAtLevel=1", jvmOptions)));
     }
 
     /** Runs the {@code skyshard} command in a new process. */

@@ -96,6 +96,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public boolean isCurrentReleaseKnown() {
+        return lease.isAuthoritative();
+    }
+
+    @Override
     public PinnedRelease pinReleaseByHash(String manifestHash) {
         if (lease.getSnapshot().findByHash(manifestHash).isEmpty() && !lease.awaitRenewal()) {
             throw new SkyshardException(

@@ -20,6 +20,9 @@ public interface ReleaseCatalog {
      */
     PinnedRelease pinRelease(@Nullable String name);
 
+    /** Returns whether the current release can be pinned now without a metadata request. Does not block. */
+    boolean isCurrentReleaseKnown();
+
     /** Pins a release in any state: for a job that holds a durable pin, or to verify or export a staged release. */
     PinnedRelease pinReleaseByHash(String manifestHash);
 

@@ -65,7 +65,15 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
-        return createResult(sendRequest(query.setBody(createRequest("/tap/sync"))));
+        HttpResponse<InputStream> response = sendRequest(query.setBody(createRequest("/tap/sync")));
+        if (response.statusCode() == 303 || response.statusCode() == 307) {
+            // The coordinator is cut off from the cluster. The other one gets no credentials.
+            readText(response);
+            HttpRequest.Builder request = HttpRequest.newBuilder(response.uri()
+                    .resolve(response.headers().firstValue("Location").orElseThrow()));
+            response = sendRequest(response.statusCode() == 303 ? request : query.setBody(request));
+        }
+        return createResult(response);
     }
 
     /** Creates and starts a job, and returns its ID, which is then durable. */

@@ -15,10 +15,10 @@ import org.skyshard.coordinator.protocol.StoredTable;
 import org.skyshard.exchange.partial.FrameCodec;
 
 /** Converts uploads and result columns to and from their stored form. */
-final class StoredTables {
+public final class StoredTables {
     private StoredTables() {}
 
-    static List<StoredColumn> encodeColumns(List<ColumnSchema> columns) {
+    public static List<StoredColumn> encodeColumns(List<ColumnSchema> columns) {
         return columns.stream()
                 .map(column -> StoredColumn.newBuilder()
                         .setName(column.name())
@@ -30,7 +30,7 @@ final class StoredTables {
                 .toList();
     }
 
-    static List<ColumnSchema> decodeColumns(List<StoredColumn> columns) {
+    public static List<ColumnSchema> decodeColumns(List<StoredColumn> columns) {
         return columns.stream()
                 .map(column -> new ColumnSchema(
                         column.getName(),
@@ -41,7 +41,7 @@ final class StoredTables {
                 .toList();
     }
 
-    static StoredTable encodeTable(AttachedTable table) {
+    public static StoredTable encodeTable(AttachedTable table) {
         StoredTable.Builder stored = StoredTable.newBuilder()
                 .setName(table.schema().name())
                 .addAllColumns(encodeColumns(table.schema().columns()));
@@ -57,7 +57,7 @@ final class StoredTables {
         return stored.build();
     }
 
-    static AttachedTable decodeTable(StoredTable stored) {
+    public static AttachedTable decodeTable(StoredTable stored) {
         List<Batch> batches = stored.getFramesList().stream()
                 .map(frame -> Objects.requireNonNull(FrameCodec.readFrame(frame.newInput())))
                 .toList();

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -18,8 +19,9 @@ public final class ClusterClock {
 
     private final NodeRuntime runtime;
     private final NodeHealth health;
+    private final LongSupplier localClock;
     /** Calendar time minus the monotonic clock, in milliseconds. */
-    private volatile long offsetMillis = System.currentTimeMillis() - getMonotonicMillis();
+    private volatile long offsetMillis;
 
     /** Like {@code offsetMillis}, but the later of two middle values. */
     private volatile long laterOffsetMillis;
@@ -27,6 +29,12 @@ public final class ClusterClock {
     private volatile boolean confirmed;
 
     public ClusterClock(NodeRuntime runtime, NodeHealth health) {
+        this(runtime, health, System::currentTimeMillis);
+    }
+
+    ClusterClock(NodeRuntime runtime, NodeHealth health, LongSupplier localClock) {
+        this.localClock = localClock;
+        this.offsetMillis = localClock.getAsLong() - getMonotonicMillis();
         this.runtime = runtime;
         this.health = health;
     }
@@ -56,7 +64,7 @@ public final class ClusterClock {
     public void synchronize() {
         List<NodeInfo> nodes = new ArrayList<>(runtime.getMembership().getWorkers());
         Collections.shuffle(nodes);
-        List<Long> offsets = new ArrayList<>(List.of(System.currentTimeMillis() - getMonotonicMillis()));
+        List<Long> offsets = new ArrayList<>(List.of(localClock.getAsLong() - getMonotonicMillis()));
         Set<String> domains = new HashSet<>();
         for (NodeInfo node : nodes) {
             boolean sharesLocalClock = nodes.size() > 1

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.node;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,11 @@ public final class NodeHealth {
     private final NodeRuntime runtime;
     private final String localId;
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
-    private final Set<String> probedIds = ConcurrentHashMap.newKeySet();
+    /** For each node that is being probed, when its first unanswered probe was requested. */
+    private final Map<String, Long> probeStartNanos = new ConcurrentHashMap<>();
+
     private final StalledWorkers stalledWorkers;
+    private volatile long answerNanos = System.nanoTime();
     private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
 
     public NodeHealth(NodeRuntime runtime) {
@@ -88,6 +92,22 @@ public final class NodeHealth {
         }
     }
 
+    public void requestProbe(String nodeId) {
+        startProbing(nodeId, Duration.ZERO);
+    }
+
+    /** Returns the nodes that have not answered a probe for at least {@code duration}. */
+    public Set<String> listSilentNodes(Duration duration) {
+        long nanos = System.nanoTime();
+        return Set.copyOf(Maps.filterValues(probeStartNanos, startNanos -> nanos - startNanos >= duration.toNanos())
+                .keySet());
+    }
+
+    /** Returns whether any node has answered a probe within {@code duration}. */
+    public boolean hasRecentAnswer(Duration duration) {
+        return System.nanoTime() - answerNanos < duration.toNanos();
+    }
+
     /** Probes a node that is slow to answer, and returns true if the hedging budget allows asking another. */
     public boolean reportSlowRequest(String nodeId) {
         startProbing(nodeId, Duration.ZERO);
@@ -119,14 +139,14 @@ public final class NodeHealth {
     }
 
     private void startProbing(String nodeId, Duration delay) {
-        if (probedIds.add(nodeId)) {
+        if (probeStartNanos.putIfAbsent(nodeId, System.nanoTime()) == null) {
             Thread.ofVirtual().name("probe-" + nodeId).start(() -> {
                 LockSupport.parkNanos(delay.toNanos());
                 while (!probeNode(nodeId)) {
                     LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
                 }
                 // In this order, a failure reported meanwhile either is cleared here or starts a new probe.
-                probedIds.remove(nodeId);
+                probeStartNanos.remove(nodeId);
                 suspicions.remove(nodeId);
             });
         }
@@ -136,7 +156,10 @@ public final class NodeHealth {
     private boolean probeNode(String nodeId) {
         Optional<NodeInfo> node = runtime.getMembership().findNode(nodeId);
         try {
-            node.ifPresent(target -> callNode(target, LeaseRequest.getDefaultInstance()));
+            if (node.isPresent()) {
+                callNode(node.get(), LeaseRequest.getDefaultInstance());
+                answerNanos = System.nanoTime();
+            }
             return true;
         } catch (SkyshardException e) {
             node.ifPresent(this::suspectNode);

@@ -3,15 +3,18 @@ package org.skyshard.tap.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Strings;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
@@ -28,6 +31,9 @@ import org.skyshard.tap.security.User;
 /** One request and its response, for one thread. Writes block. The status is 200 unless it is set. */
 public final class HttpCall {
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
+
+    private static final int MAX_REDIRECT_QUERY_LENGTH = 6000;
+    private static final String REDIRECT_MARKER = "redirected=true";
 
     private final Request request;
     private final Response response;
@@ -136,6 +142,38 @@ public final class HttpCall {
     public void sendRedirect(String path) throws IOException {
         setStatus(HttpStatus.SEE_OTHER_303);
         response.getHeaders().put(HttpHeader.LOCATION, getBaseUrl() + path);
+        writeBody(BufferUtil.EMPTY_BUFFER, true);
+    }
+
+    /**
+     * Returns whether the client can repeat this request on another coordinator. Clients send no credentials to another
+     * server, browsers confine scripts to their origin, and behind a public URL they may reach no single coordinator. A
+     * request is redirected once at most.
+     */
+    public boolean canRedirectToServer() {
+        return settings.publicUrl() == null
+                && getHeader("Authorization") == null
+                && getHeader("Origin") == null
+                && !Strings.nullToEmpty(request.getHttpURI().getQuery()).endsWith(REDIRECT_MARKER);
+    }
+
+    /**
+     * Sends the client to the same path under {@code baseUrl}. If {@code parameters} can replace the body and fit a URL, the
+     * status is 303, which all TAP clients follow. Otherwise it is 307, after which some clients send the body again.
+     */
+    public void redirectToServer(String baseUrl, @Nullable Map<String, String> parameters) throws IOException {
+        String encoded = parameters == null
+                ? ""
+                : parameters.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), UTF_8))
+                        .collect(Collectors.joining("&"));
+        boolean replacesBody = parameters != null && encoded.length() <= MAX_REDIRECT_QUERY_LENGTH;
+        String query = replacesBody ? encoded : request.getHttpURI().getQuery();
+        setStatus(replacesBody ? HttpStatus.SEE_OTHER_303 : HttpStatus.TEMPORARY_REDIRECT_307);
+        response.getHeaders()
+                .put(
+                        HttpHeader.LOCATION,
+                        baseUrl + getPath() + "?" + (query == null ? "" : query + "&") + REDIRECT_MARKER);
         writeBody(BufferUtil.EMPTY_BUFFER, true);
     }
 

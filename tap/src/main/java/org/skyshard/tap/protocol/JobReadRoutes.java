@@ -11,6 +11,7 @@ import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.VoTableDocument;
 import org.skyshard.tap.http.Access;
@@ -25,10 +26,12 @@ public final class JobReadRoutes implements Routes {
     private static final long MAX_WAIT_SECONDS = 60;
 
     private final JobService jobService;
+    private final QueryService queryService;
     private final JobAccess jobs;
     private final ProtocolContext context;
 
-    public JobReadRoutes(JobService jobService, ProtocolContext context) {
+    public JobReadRoutes(JobService jobService, QueryService queryService, ProtocolContext context) {
+        this.queryService = queryService;
         this.jobService = jobService;
         this.context = context;
         jobs = new JobAccess(jobService);
@@ -120,7 +123,9 @@ public final class JobReadRoutes implements Routes {
         Map<String, String> overrides = QueryParameters.selectParameters(call.getParameters());
         String formatName = overrides.get("RESPONSEFORMAT");
         ResultFormat format = formatName == null ? query.format() : ResultFormat.parseName(formatName);
-        try (QueryResult result = ZeroLimitResult.applyLimit(jobService.openResult(job.id()), query.rowLimit())) {
+        try (QueryResult result = ZeroLimitResult.applyLimit(
+                queryService.openResultOnPeer(job.id()).orElseGet(() -> jobService.openResult(job.id())),
+                query.rowLimit())) {
             event.setResult(result, context.resultSender().sendJobResult(call, job.id(), result, format));
         }
     }

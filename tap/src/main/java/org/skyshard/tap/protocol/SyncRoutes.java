@@ -5,6 +5,7 @@ import java.util.Map;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -31,6 +32,15 @@ public final class SyncRoutes implements Routes {
     }
 
     private void handleQuery(HttpCall call) throws IOException {
+        try {
+            recordQuery(call);
+        } catch (RedirectException redirect) {
+            Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
+            call.redirectToServer(redirect.getBaseUrl(), parameters.containsKey("UPLOAD") ? null : parameters);
+        }
+    }
+
+    private void recordQuery(HttpCall call) throws IOException {
         context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
             context.quotas().beginSyncQuery(call.getUser().name());
             try {
@@ -51,7 +61,11 @@ public final class SyncRoutes implements Routes {
                 query.rowLimit(),
                 context.uploadReader().readUploads(call));
         try (QueryResult result = ZeroLimitResult.applyLimit(
-                disconnectMonitor.runWhileConnected(call, () -> queryService.executeQuery(request)),
+                disconnectMonitor.runWhileConnected(
+                        call,
+                        () -> call.canRedirectToServer()
+                                ? queryService.executeOrRedirect(request)
+                                : queryService.executeQuery(request)),
                 query.rowLimit())) {
             event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
         }

@@ -2,6 +2,7 @@ package org.skyshard.testing.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -182,6 +183,25 @@ class CheckerTest {
         assertRules();
         addQuery(6, 7, Reply.createError("CHUNKS_UNAVAILABLE", "some chunks"));
         assertRules(Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void requiresAnswersFromAPartitionedCoordinator() {
+        addQuery(6, 7, Reply.createError("CHUNKS_UNAVAILABLE", "chunks [1, 2]"));
+        setFault(Fault.Kind.ISOLATION, "coordinator-0");
+        assertRules();
+        setFault(Fault.Kind.WORKER_PARTITION, "coordinator-0");
+        assertThat(Checker.findViolations(createRecord(), true))
+                .extracting(Violation::rule)
+                .containsExactly(Violation.Rule.FORBIDDEN_ERROR, Violation.Rule.SLOW_LOOKUPS);
+    }
+
+    @Test
+    void convertsDeclaredFaultsToTheClockOfTheRecord() {
+        assertThat(DeclaredFaults.parseFault(
+                        " kill  coordinator-0,metadata-0 1005.5 1010", Instant.ofEpochSecond(1000)))
+                .isEqualTo(
+                        new Fault(Fault.Kind.KILL, List.of("coordinator-0", "metadata-0"), 5_500_000, 10 * SECOND, ""));
     }
 
     @Test

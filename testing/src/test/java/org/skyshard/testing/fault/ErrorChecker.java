@@ -61,6 +61,7 @@ final class ErrorChecker {
         return fault.causesOutage()
                 || (fault.kind() != Fault.Kind.FLIPPED_BYTES
                         && fault.kind() != Fault.Kind.FULL_DISK
+                        && !(fault.requiresRerouting() && request.operation() == Request.Operation.QUERY)
                         && fault.nodeIds().contains("coordinator-" + request.coordinatorIndex()));
     }
 
@@ -80,7 +81,7 @@ final class ErrorChecker {
                             .anyMatch(Fault::causesOutage);
         }
         if (RELEASE_OPERATIONS.contains(request.operation())) {
-            // A load does not move to another coordinator by itself, so its repetition can conflict with it.
+            // A repeated load can conflict with the one that the cluster has resumed.
             return code.equals("CONFLICT")
                     || (!code.equals("INTERNAL")
                             && !code.equals("INVALID_INPUT")
@@ -104,10 +105,12 @@ final class ErrorChecker {
         }
         if (blocksRequest(fault, request)) {
             return !code.equals(Reply.TIMEOUT)
-                    && (!code.equals("CHUNKS_UNAVAILABLE") || fault.kind() == Fault.Kind.PARTITION);
+                    && (!code.equals("CHUNKS_UNAVAILABLE") || fault.kind() == Fault.Kind.ISOLATION);
         }
         return request.operation() == Request.Operation.QUERY
-                ? code.equals(Reply.BROKEN_TRANSFER) && fault.affectsRole(NodeRole.WORKER)
+                ? code.equals(Reply.BROKEN_TRANSFER)
+                        && (fault.affectsRole(NodeRole.WORKER)
+                                || fault.nodeIds().contains("coordinator-" + request.coordinatorIndex()))
                 : code.equals("UNAVAILABLE") && fault.affectsRole(NodeRole.METADATA);
     }
 

@@ -18,6 +18,10 @@ record Fault(Fault.Kind kind, List<String> nodeIds, long startMicros, long endMi
         FULL_DISK,
         CLOCK_JUMP,
         PARTITION,
+        /** A coordinator reaches every node except the workers. */
+        WORKER_PARTITION,
+        /** A declared partition of a coordinator from all nodes, while clients send credentials and so cannot be redirected. */
+        ISOLATION,
         DRAIN,
         QUORUM_LOSS,
         CLUSTER_RESTART,
@@ -28,6 +32,11 @@ record Fault(Fault.Kind kind, List<String> nodeIds, long startMicros, long endMi
     /** Whether the fault may remove the metadata quorum or every replica of a chunk. */
     boolean causesOutage() {
         return kind == Kind.QUORUM_LOSS || kind == Kind.CLUSTER_RESTART || kind == Kind.EXTERNAL;
+    }
+
+    /** Whether a coordinator with this fault must still answer synchronous queries. */
+    boolean requiresRerouting() {
+        return kind == Kind.PARTITION || kind == Kind.WORKER_PARTITION;
     }
 
     boolean affectsRole(NodeRole role) {

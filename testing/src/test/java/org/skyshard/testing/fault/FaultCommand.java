@@ -78,7 +78,7 @@ public final class FaultCommand {
                             names = "--kinds",
                             split = ",",
                             defaultValue =
-                                    "KILL,KILL,KILL,PAUSE,PAUSE,PAUSE,EMPTY_DISK,EMPTY_DISK,OLD_DISK,OLD_DISK,FLIPPED_BYTES,FLIPPED_BYTES,FULL_DISK,FULL_DISK,PARTITION,PARTITION,CLOCK_JUMP,DRAIN,QUORUM_LOSS,CLUSTER_RESTART")
+                                    "KILL,KILL,KILL,PAUSE,PAUSE,PAUSE,EMPTY_DISK,EMPTY_DISK,OLD_DISK,OLD_DISK,FLIPPED_BYTES,FLIPPED_BYTES,FULL_DISK,FULL_DISK,PARTITION,PARTITION,WORKER_PARTITION,CLOCK_JUMP,DRAIN,QUORUM_LOSS,CLUSTER_RESTART")
                     List<Fault.Kind> kinds,
             @Option(names = "--set", description = "A setting for all nodes.") Map<String, String> extraSettings,
             @Mixin LoadSettings settings)

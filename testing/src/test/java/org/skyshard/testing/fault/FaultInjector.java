@@ -50,6 +50,7 @@ final class FaultInjector {
                 case CLUSTER_RESTART -> List.of();
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
                 case DRAIN -> chooseNodes(NodeRole.WORKER, 1);
+                case WORKER_PARTITION -> chooseNodes(NodeRole.COORDINATOR, 1);
                 case KILL, PAUSE ->
                     Stream.concat(
                                     chooseNodes(role, 1).stream(),
@@ -144,6 +145,13 @@ final class FaultInjector {
             }
             case CLOCK_JUMP -> jumpClock(node, step.duration());
             case PARTITION -> sandbox.partitionNode(node, random.nextBoolean(), step.duration());
+            case WORKER_PARTITION ->
+                sandbox.partitionFromNodes(
+                        node,
+                        listNodes()
+                                .filter(other -> other.role() == NodeRole.WORKER)
+                                .toList(),
+                        step.duration());
             case DRAIN -> {
                 try (ClusterAdministration administration =
                         new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
@@ -152,7 +160,7 @@ final class FaultInjector {
                     administration.setDraining(node.getId(), false);
                 }
             }
-            case EXTERNAL -> throw new IllegalArgumentException("cannot inject " + step);
+            case EXTERNAL, ISOLATION -> throw new IllegalArgumentException("cannot inject " + step);
         }
         List<String> downIds = listNodes()
                 .filter(other -> other.findProcess().isEmpty())

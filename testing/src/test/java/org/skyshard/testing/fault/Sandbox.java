@@ -3,6 +3,7 @@ package org.skyshard.testing.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,8 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.skyshard.cli.Main;
 import org.skyshard.cli.cluster.LocalNode;
 import org.skyshard.cluster.Concurrency;
@@ -19,8 +20,15 @@ import org.skyshard.cluster.Concurrency;
 /** Faults that need the private mount and network namespaces of testing/tools/run-faults, and root. */
 final class Sandbox {
     private static final String FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1";
-    private static final Pattern LOCAL_PORT = Pattern.compile(":(\\d+)\\s");
+    private static final Pattern PORTS = Pattern.compile(":(\\d+)\\s+\\S+:(\\d+|\\*)\\s");
     private static final String RULE_PRIORITY = "10";
+
+    private record Socket(String localPort, String peerPort) {}
+
+    /** Lists selectors of {@code ip rule}, such as {@code dport 2181}. */
+    private interface SelectorSource {
+        List<String> listSelectors() throws IOException;
+    }
 
     private Sandbox() {}
 
@@ -84,21 +92,40 @@ final class Sandbox {
      * {@code bothDirections}, those are cut too, each within a fraction of a second after it opens.
      */
     void partitionNode(LocalNode node, boolean bothDirections, Duration duration) throws IOException {
-        String owner = "pid=" + node.findProcess().orElseThrow().pid() + ",";
-        Set<String> blockedPorts = new HashSet<>();
+        String httpPort = node.getUrl() == null
+                ? ""
+                : String.valueOf(URI.create(node.getUrl()).getPort());
+        dropPackets(
+                duration,
+                () -> listSockets(node, bothDirections ? "-a" : "-l").stream()
+                        .map(Socket::localPort)
+                        .filter(port -> !port.equals(httpPort))
+                        .map(port -> "dport " + port)
+                        .toList());
+    }
+
+    /** Drops the packets of a node's connections to {@code others}, each within a fraction of a second after it opens. */
+    void partitionFromNodes(LocalNode node, List<LocalNode> others, Duration duration) throws IOException {
+        Set<String> serverPorts = new HashSet<>();
+        for (LocalNode other : others) {
+            listSockets(other, "-l").forEach(socket -> serverPorts.add(socket.localPort()));
+        }
+        dropPackets(
+                duration,
+                () -> listSockets(node, "-a").stream()
+                        .filter(socket -> serverPorts.contains(socket.peerPort()))
+                        .flatMap(socket -> Stream.of("dport " + socket.localPort(), "sport " + socket.localPort()))
+                        .toList());
+    }
+
+    private static void dropPackets(Duration duration, SelectorSource source) throws IOException {
+        Set<String> selectors = new HashSet<>();
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         try {
             while (System.nanoTime() - deadlineNanos < 0) {
-                for (String line : runProgram(bothDirections ? "ss -Htnpa" : "ss -Htnpl")
-                        .lines()
-                        .toList()) {
-                    Matcher port = LOCAL_PORT.matcher(line);
-                    if (line.contains(owner)
-                            && port.find()
-                            && !String.valueOf(node.getUrl()).endsWith(":" + port.group(1))
-                            && blockedPorts.add(port.group(1))) {
-                        runProgram("ip rule add priority " + RULE_PRIORITY + " ipproto tcp dport " + port.group(1)
-                                + " blackhole");
+                for (String selector : source.listSelectors()) {
+                    if (selectors.add(selector)) {
+                        runProgram("ip rule add priority " + RULE_PRIORITY + " ipproto tcp " + selector + " blackhole");
                     }
                 }
                 Concurrency.sleepFor(Duration.ofMillis(100));
@@ -106,6 +133,16 @@ final class Sandbox {
         } finally {
             runProgram("ip rule flush priority " + RULE_PRIORITY);
         }
+    }
+
+    private static List<Socket> listSockets(LocalNode node, String stateOption) throws IOException {
+        String owner = "pid=" + node.findProcess().orElseThrow().pid() + ",";
+        return runProgram("ss -Htnp " + stateOption)
+                .lines()
+                .filter(line -> line.contains(owner))
+                .flatMap(line -> PORTS.matcher(line).results())
+                .map(ports -> new Socket(ports.group(1), ports.group(2)))
+                .toList();
     }
 
     private static String runProgram(String commandLine) throws IOException {

@@ -1,0 +1,166 @@
+package org.skyshard.coordinator.forwarding;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.job.StoredTables;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.protocol.ConnectivityRequest;
+import org.skyshard.coordinator.protocol.ConnectivityResponse;
+import org.skyshard.coordinator.protocol.ForwardedQuery;
+import org.skyshard.coordinator.protocol.ForwardedRequest;
+import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
+import org.skyshard.coordinator.protocol.ResultFrame;
+import org.skyshard.coordinator.protocol.ResultHandle;
+import org.skyshard.coordinator.protocol.ResultHeader;
+import org.skyshard.exchange.partial.FrameCodec;
+import org.skyshard.exchange.protocol.LeaseRequest;
+import org.skyshard.exchange.protocol.LeaseResponse;
+
+/** Answers for a coordinator that is cut off, which has authenticated the user. It never forwards a request again. */
+public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceImplBase {
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+
+    private interface CallBody {
+        void runCall() throws InterruptedException;
+    }
+
+    private final NodeRuntime runtime;
+    private final NodeHealth health;
+    private final QueryRouter router;
+    private final QueryService localQueries;
+    private final Function<String, QueryResult> localJobResults;
+    private final Map<String, QueryResult> openResults = new ConcurrentHashMap<>();
+    private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+    public PeerService(
+            NodeRuntime runtime,
+            NodeHealth health,
+            QueryRouter router,
+            QueryService localQueries,
+            Function<String, QueryResult> localJobResults) {
+        this.runtime = runtime;
+        this.health = health;
+        this.router = router;
+        this.localQueries = localQueries;
+        this.localJobResults = localJobResults;
+    }
+
+    @Override
+    public void checkConnectivity(ConnectivityRequest request, StreamObserver<ConnectivityResponse> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> ConnectivityResponse.newBuilder()
+                        .setConnected(router.isLocal()
+                                && (runtime.getReleaseCatalog().isCurrentReleaseKnown()
+                                        || runtime.getMembership().isConnected())
+                                && (request.getWorkerIdsCount() == 0 || reachesAnyWorker(request.getWorkerIdsList())))
+                        .build());
+    }
+
+    private boolean reachesAnyWorker(List<String> workerIds) throws InterruptedException {
+        List<Callable<LeaseResponse>> probes = workerIds.stream()
+                .flatMap(id -> health.findReachableNode(id).stream())
+                .<Callable<LeaseResponse>>map(
+                        worker -> () -> health.callNode(worker, LeaseRequest.getDefaultInstance()))
+                .toList();
+        try {
+            return !probes.isEmpty()
+                    && probeThreads.invokeAny(probes, PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) != null;
+        } catch (ExecutionException | TimeoutException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public void openResult(ForwardedRequest request, StreamObserver<ResultHeader> observer) {
+        String handle = UUID.randomUUID().toString();
+        runUntilCancelled((ServerCallStreamObserver<ResultHeader>) observer, () -> {
+            try (QueryResult result = request.hasQuery()
+                    ? localQueries.executeQuery(decodeQuery(request.getQuery()))
+                    : localJobResults.apply(request.getJobId())) {
+                openResults.put(handle, result);
+                observer.onNext(ResultHeader.newBuilder()
+                        .setHandle(ResultHandle.newBuilder().setId(handle))
+                        .setRelease(result.getRelease())
+                        .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
+                        .setRowCount(result.getRowCount())
+                        .setOverflow(result.isOverflow())
+                        .build());
+                new CountDownLatch(1).await();
+            } finally {
+                openResults.remove(handle);
+            }
+        });
+    }
+
+    @Override
+    public void readResult(ResultHandle handle, StreamObserver<ResultFrame> observer) {
+        ServerCallStreamObserver<ResultFrame> call = (ServerCallStreamObserver<ResultFrame>) observer;
+        Semaphore readySignals = new Semaphore(0);
+        call.setOnReadyHandler(readySignals::release);
+        runUntilCancelled(call, () -> {
+            QueryResult result = openResults.get(handle.getId());
+            if (result == null) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "the forwarded result " + handle.getId() + " is closed");
+            }
+            try (BatchSource rows = result.openRows()) {
+                for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    while (!call.isReady()) {
+                        readySignals.acquire();
+                    }
+                    call.onNext(ResultFrame.newBuilder()
+                            .setData(UnsafeByteOperations.unsafeWrap(FrameCodec.encodeFrame(batch)))
+                            .build());
+                }
+            }
+        });
+    }
+
+    /** The body needs its own thread, because gRPC runs a call's handlers only after its method has returned. */
+    private static void runUntilCancelled(ServerCallStreamObserver<?> call, CallBody body) {
+        Thread thread = Thread.ofVirtual().name("forwarded-request").unstarted(() -> {
+            try {
+                body.runCall();
+                call.onCompleted();
+            } catch (InterruptedException | RuntimeException | Error failure) {
+                call.onError(RpcErrors.toStatusException(failure));
+            }
+        });
+        call.setOnCancelHandler(thread::interrupt);
+        thread.start();
+    }
+
+    private static QueryRequest decodeQuery(ForwardedQuery query) {
+        return new QueryRequest(
+                query.getUser(),
+                query.getSql(),
+                query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
+                query.getUploadsList().stream().map(StoredTables::decodeTable).toList());
+    }
+}

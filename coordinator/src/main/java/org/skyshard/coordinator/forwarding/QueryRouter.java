@@ -1,0 +1,182 @@
+package org.skyshard.coordinator.forwarding;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RedirectException;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs synchronous queries here, or on a peer while this coordinator is cut off. A query that is waiting when that is
+ * found starts again on the peer. Thread-safe.
+ */
+public final class QueryRouter implements QueryService, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryRouter.class);
+    private static final Duration SELECTION_INTERVAL = Duration.ofMillis(100);
+
+    /** An older query keeps its progress, and moves only if it fails. */
+    private static final Duration MAXIMUM_RESTART_AGE = Duration.ofSeconds(5);
+
+    private final NodeRuntime runtime;
+    private final QueryService localQueries;
+    private final RouteSelector selector;
+    private final PeerClient peerClient;
+    private final Set<LocalAttempt> attempts = ConcurrentHashMap.newKeySet();
+    private final BackgroundTask selection =
+            new BackgroundTask("route-selection", SELECTION_INTERVAL, this::updateRoute);
+    private volatile Route route = Route.LOCAL;
+
+    public QueryRouter(NodeRuntime runtime, NodeHealth health, QueryService localQueries) {
+        this.runtime = runtime;
+        this.localQueries = localQueries;
+        selector = new RouteSelector(runtime, health);
+        peerClient = new PeerClient(runtime);
+    }
+
+    public void start() {
+        selection.start();
+    }
+
+    @Override
+    public QueryResult executeQuery(QueryRequest request) {
+        return routeQuery(request, false);
+    }
+
+    @Override
+    public QueryResult executeOrRedirect(QueryRequest request) {
+        return routeQuery(request, true);
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return route instanceof Route.Redirect;
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> getNodeCounters() {
+        return localQueries.getNodeCounters();
+    }
+
+    @Override
+    public Optional<QueryResult> openResultOnPeer(String jobId) {
+        return route instanceof Route.Forward forward
+                ? Optional.of(peerClient.openJobResult(forward.peer(), jobId))
+                : Optional.empty();
+    }
+
+    boolean isLocal() {
+        return route instanceof Route.Local;
+    }
+
+    /** The route can change during an attempt, and a peer can fail, so a query has up to three. */
+    private QueryResult routeQuery(QueryRequest request, boolean redirectable) {
+        Route selected = route;
+        if (!isUsable(selected, redirectable)) {
+            LocalAttempt attempt = new LocalAttempt(redirectable);
+            attempts.add(attempt);
+            try {
+                return localQueries.executeQuery(request);
+            } catch (SkyshardException failure) {
+                Route interruptingRoute = attempt.finish();
+                selected = interruptingRoute instanceof Route.Local && isAvailabilityError(failure)
+                        ? route
+                        : interruptingRoute;
+                if (!isUsable(selected, redirectable)) {
+                    throw failure;
+                }
+            } finally {
+                attempt.finish();
+                attempts.remove(attempt);
+            }
+        }
+        if (selected instanceof Route.Redirect redirect) {
+            runtime.getCounters().getCounter("redirected_queries").increment();
+            throw new RedirectException(redirect.peer().url());
+        }
+        try {
+
+            return peerClient.executeQuery(((Route.Forward) selected).peer(), request);
+        } catch (SkyshardException failure) {
+            if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+            return localQueries.executeQuery(request);
+        }
+    }
+
+    private static boolean isUsable(Route candidate, boolean redirectable) {
+        return candidate instanceof Route.Forward || (redirectable && candidate instanceof Route.Redirect);
+    }
+
+    private static boolean isAvailabilityError(SkyshardException failure) {
+        return failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE;
+    }
+
+    private void updateRoute() {
+        Route selected = selector.selectRoute();
+        if (selected.getClass() != route.getClass()) {
+            LOG.warn(
+                    switch (selected) {
+                        case Route.Local _ -> "synchronous queries run on this coordinator again";
+                        case Route.Forward forward ->
+                            "this coordinator is cut off; it forwards synchronous queries to "
+                                    + forward.peer().id();
+                        case Route.Redirect redirect ->
+                            "no node answers; this coordinator redirects synchronous queries to "
+                                    + redirect.peer().id();
+                    });
+        }
+        route = selected;
+        if (!isLocal()) {
+            attempts.forEach(attempt -> attempt.interruptFor(selected));
+        }
+    }
+
+    @Override
+    public void close() {
+        selection.close();
+    }
+
+    /** A query that runs here on the calling thread. */
+    private static final class LocalAttempt {
+        private final Thread thread = Thread.currentThread();
+        private final long startNanos = System.nanoTime();
+        private final boolean redirectable;
+        private Route interruptingRoute = Route.LOCAL;
+        private boolean finished;
+
+        LocalAttempt(boolean redirectable) {
+            this.redirectable = redirectable;
+        }
+
+        synchronized void interruptFor(Route selected) {
+            if (!finished
+                    && interruptingRoute instanceof Route.Local
+                    && isUsable(selected, redirectable)
+                    && System.nanoTime() - startNanos < MAXIMUM_RESTART_AGE.toNanos()) {
+                interruptingRoute = selected;
+                thread.interrupt();
+            }
+        }
+
+        /** Clears an interruption by this class, and returns its route, or the local route if there was none. */
+        synchronized Route finish() {
+            if (!finished && !(interruptingRoute instanceof Route.Local)) {
+                Thread.interrupted();
+            }
+            finished = true;
+            return interruptingRoute;
+        }
+    }
+}

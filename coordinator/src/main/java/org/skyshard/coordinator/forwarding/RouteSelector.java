@@ -1,0 +1,104 @@
+package org.skyshard.coordinator.forwarding;
+
+import com.google.common.collect.Iterables;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.protocol.ConnectivityRequest;
+import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
+
+/**
+ * Decides whether this coordinator is cut off. Silent workers alone do not show that, since they may be down: a peer must
+ * reach them. It sends no request while every probe is answered quickly. For one thread.
+ */
+final class RouteSelector {
+    /** A probe that is pending for this long makes the selector probe other nodes too. */
+    private static final Duration SUSPICION_DELAY = Duration.ofMillis(150);
+
+    /** With the intervals before and after it, this keeps the first lookup after a partition under 2 s. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
+
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(600);
+    private static final int SAMPLED_WORKER_COUNT = 4;
+
+    private final NodeRuntime runtime;
+    private final NodeHealth health;
+
+    RouteSelector(NodeRuntime runtime, NodeHealth health) {
+        this.runtime = runtime;
+        this.health = health;
+    }
+
+    Route selectRoute() {
+        List<NodeInfo> peers = shuffleNodes(runtime.getMembership().getCoordinators());
+        peers.removeIf(node -> node.id().equals(runtime.getLocalNode().id()));
+        if (peers.isEmpty()
+                || (!isReleaseUnknown()
+                        && health.listSilentNodes(SUSPICION_DELAY).isEmpty())) {
+            return Route.LOCAL;
+        }
+        Iterables.concat(
+                        peers,
+                        Iterables.limit(shuffleNodes(runtime.getMembership().getWorkers()), SAMPLED_WORKER_COUNT))
+                .forEach(node -> health.requestProbe(node.id()));
+        Set<String> silentIds = health.listSilentNodes(SILENCE_TIMEOUT);
+        List<NodeInfo> answeringPeers =
+                peers.stream().filter(peer -> !silentIds.contains(peer.id())).toList();
+        for (NodeInfo peer : answeringPeers) {
+            // Checked again afterwards, because the workers may only have been slow.
+            if (lacksConnectivity() && isPeerConnected(peer) && lacksConnectivity()) {
+                return new Route.Forward(peer);
+            }
+        }
+        return answeringPeers.isEmpty() && lacksConnectivity() && !health.hasRecentAnswer(SILENCE_TIMEOUT)
+                ? new Route.Redirect(peers.getFirst())
+                : Route.LOCAL;
+    }
+
+    private boolean lacksConnectivity() {
+        return isReleaseUnknown() || !sampleSilentWorkers().isEmpty();
+    }
+
+    private boolean isReleaseUnknown() {
+        return !runtime.getMembership().isConnected()
+                && !runtime.getReleaseCatalog().isCurrentReleaseKnown();
+    }
+
+    /** Returns nothing if only one of several workers is silent, because other replicas then serve its chunks. */
+    private List<String> sampleSilentWorkers() {
+        Set<String> silentIds = health.listSilentNodes(SILENCE_TIMEOUT);
+        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        List<String> sample = shuffleNodes(workers).stream()
+                .map(NodeInfo::id)
+                .filter(silentIds::contains)
+                .limit(SAMPLED_WORKER_COUNT)
+                .toList();
+        return sample.size() < Math.min(2, workers.size()) ? List.of() : sample;
+    }
+
+    private boolean isPeerConnected(NodeInfo peer) {
+        try {
+            return ForwardingServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(peer, Lane.INTERACTIVE))
+                    .withDeadlineAfter(PEER_TIMEOUT)
+                    .checkConnectivity(ConnectivityRequest.newBuilder()
+                            .addAllWorkerIds(sampleSilentWorkers())
+                            .build())
+                    .getConnected();
+        } catch (StatusRuntimeException _) {
+            return false;
+        }
+    }
+
+    private static List<NodeInfo> shuffleNodes(List<NodeInfo> nodes) {
+        List<NodeInfo> shuffled = new ArrayList<>(nodes);
+        Collections.shuffle(shuffled);
+        return shuffled;
+    }
+}

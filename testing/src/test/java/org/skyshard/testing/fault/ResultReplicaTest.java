@@ -1,0 +1,92 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.testing.ProcessCluster;
+
+/** Follows the replicas of one result on the workers' disks. No sweep is scheduled, so none can hide a missing repair. */
+class ResultReplicaTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private static Path getJobDirectory(ProcessCluster cluster, String workerId, String jobId) {
+        return cluster.getNode(workerId)
+                .getDataDirectory()
+                .resolve("files/jobs")
+                .resolve(jobId);
+    }
+
+    private static List<String> listHolders(ProcessCluster cluster, String jobId, Path name, byte[] contents)
+            throws IOException {
+        List<String> holderIds = new ArrayList<>();
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            Path file = getJobDirectory(cluster, workerId, jobId).resolve(name);
+            if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), contents)) {
+                holderIds.add(workerId);
+            }
+        }
+        return holderIds;
+    }
+
+    @Test
+    void repairsOnReadMovesOnDrainAndDeletesEveryCopy(@TempDir Path directory) throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(
+                        directory, 1, 2, 3, Map.of("job.sweep_interval", "1h", "job.replication", "2"));
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            ReleaseClient releases = new ReleaseClient(client);
+            releases.generateRelease(
+                    GenerateRequest.createDefault("dr1", 500, new LoadOptions(2, null, null)), _ -> {});
+            releases.publishRelease("dr1");
+            String jobId = client.submitJob(new TapQuery("SELECT detection_id, mjd FROM detection", "csv"));
+            client.waitForJob(jobId).checkCompleted();
+            List<List<String>> expectedRows = client.openResult(jobId).readCsvRows();
+            List<Path> jobDirectories = cluster.listNodeIds(NodeRole.WORKER).stream()
+                    .map(workerId -> getJobDirectory(cluster, workerId, jobId))
+                    .toList();
+            Path file = jobDirectories.stream()
+                    .flatMap(jobDirectory -> NodeDisks.listFiles(jobDirectory.resolve("result-1")).stream())
+                    .findFirst()
+                    .orElseThrow();
+            Path name = file.getParent().getParent().relativize(file);
+            byte[] contents = Files.readAllBytes(file);
+            assertThat(listHolders(cluster, jobId, name, contents)).hasSize(2);
+
+            byte[] damagedContents = contents.clone();
+            damagedContents[contents.length / 2] ^= 1;
+            Files.write(file, damagedContents);
+            await().atMost(TIMEOUT).until(() -> {
+                assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
+                return listHolders(cluster, jobId, name, contents).size() == 2;
+            });
+
+            String drainedId = listHolders(cluster, jobId, name, contents).getFirst();
+            ProcessCluster.runCommand("cluster", "drain", "--dir=" + directory, drainedId)
+                    .getSuccessfulOutput();
+            assertThat(listHolders(cluster, jobId, name, contents))
+                    .as("two replicas beside the former one")
+                    .hasSize(3);
+            assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
+
+            client.sendJson("DELETE", "/tap/async/" + jobId, "");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(jobDirectories)
+                            .allSatisfy(jobDirectory -> assertThat(jobDirectory).doesNotExist()));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package org.skyshard.testing.tap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
+import io.grpc.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.NodeConfiguration;
+import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.tap.TapServer;
+import org.skyshard.testing.ProcessCluster;
+
+/** Adds a coordinator in this JVM to a cluster. Its requests to chosen nodes go to a socket that never answers. */
+class CoordinatorPartitionTest {
+    private static final String EXTRACTION = "SELECT * FROM detection ORDER BY detection_id";
+
+    @TempDir
+    static Path directory;
+
+    private static volatile Predicate<String> isUnreachable = _ -> false;
+    private static ProcessCluster cluster;
+    private static ServerSocket silentSocket;
+    private static ClusterRuntime runtime;
+    private static CoordinatorNode coordinator;
+    private static TapServer server;
+    private static TapClient client;
+    private static String objectId;
+    private static String lookup;
+
+    private record PartitionedChannels(RpcChannels channels) implements RpcChannels {
+        @Override
+        public Channel getChannel(NodeInfo node, Lane lane) {
+            return isUnreachable.test(node.id()) ? getChannel(node.id(), null) : channels.getChannel(node, lane);
+        }
+
+        @Override
+        public Channel getChannel(String nodeId, HostAndPort address) {
+            return channels.getChannel(
+                    nodeId,
+                    isUnreachable.test(nodeId)
+                            ? HostAndPort.fromParts("127.0.0.1", silentSocket.getLocalPort())
+                            : address);
+        }
+    }
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
+        try (ReleaseClient releases = new ReleaseClient(cluster.getUrl(0))) {
+            releases.generateRelease(GenerateRequest.createDefault("dr1", 500, LoadOptions.DEFAULT), _ -> {});
+            releases.publishRelease("dr1");
+        }
+        silentSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        runtime = new ClusterRuntime(NodeConfiguration.createLocal(
+                "coordinator-1",
+                NodeRole.COORDINATOR,
+                directory.resolve("coordinator"),
+                cluster.getMetadataAddresses(),
+                new Settings(Map.of())));
+        NodeRuntime partitioned = Reflection.newProxy(
+                NodeRuntime.class,
+                (_, method, arguments) -> method.getName().equals("getChannels")
+                        ? new PartitionedChannels(runtime.getChannels())
+                        : method.invoke(runtime, arguments));
+        coordinator = new CoordinatorNode(partitioned);
+        coordinator.start();
+        server = TapServer.start(partitioned, coordinator);
+        runtime.registerNode();
+        client = new TapClient(server.getUrl());
+        objectId =
+                client.fetchRows("SELECT MAX(object_id) FROM object").getFirst().getFirst();
+        lookup = "SELECT object_id FROM object WHERE object_id = " + objectId;
+    }
+
+    @AfterEach
+    void healPartition() {
+        isUnreachable = _ -> false;
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            long reroutedCount = getCount("forwarded_requests") + getCount("redirected_queries");
+            assertThat(client.fetchRows(lookup)).containsExactly(List.of(objectId));
+            return getCount("forwarded_requests") + getCount("redirected_queries") == reroutedCount;
+        });
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        client.close();
+        server.close();
+        coordinator.close();
+        runtime.close();
+        silentSocket.close();
+        cluster.close();
+    }
+
+    private static long getCount(String counterName) {
+        return runtime.getCounters().getCounter(counterName).sum();
+    }
+
+    /** Each client knows only the URL of the partitioned coordinator. */
+    private static void assertClientsAreServed(String counterName) throws Exception {
+        long countBefore = getCount(counterName);
+        assertThat(client.fetchRows(lookup)).containsExactly(List.of(objectId));
+        String url = server.getUrl() + "/tap";
+        Programs programs = new Programs(directory, Map.of("URL", url, "ID", objectId));
+        Path script = Files.writeString(directory.resolve("query.py"), """
+                import os, astropy.table, pyvo
+                ids = astropy.table.Table({'id': [int(os.environ['ID'])]})
+                sql = 'SELECT o.object_id FROM object AS o JOIN TAP_UPLOAD.ids AS u ON o.object_id = u.id'
+                print('found', *pyvo.dal.TAPService(os.environ['URL']).run_sync(sql, uploads={'ids': ids})['object_id'])
+                """);
+        assertThat(programs.runPython(script).getSuccessfulOutput()).contains("found " + objectId);
+        assertThat(programs.runStilts("tapquery", "tapurl=" + url, "adql=" + lookup, "sync=true", "ofmt=csv")
+                        .getSuccessfulOutput())
+                .contains("object_id\n" + objectId);
+        assertThat(getCount(counterName) - countBefore).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void forwardsQueriesAndDownloadsWhileCutOffFromTheWorkers() throws Exception {
+        String jobId = client.submitJob(new TapQuery(EXTRACTION, "csv"));
+        client.waitForJob(jobId).checkCompleted();
+        List<List<String>> expectedRows = client.openResult(jobId).readCsvRows();
+
+        isUnreachable = nodeId -> nodeId.startsWith("worker");
+        assertClientsAreServed("forwarded_requests");
+        assertThat(client.fetchRows(EXTRACTION)).isEqualTo(expectedRows);
+        long forwardedCount = getCount("forwarded_requests");
+        assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
+        assertThat(getCount("forwarded_requests")).isGreaterThan(forwardedCount);
+    }
+
+    @Test
+    void redirectsQueriesWhileCutOffFromAllNodes() throws Exception {
+        isUnreachable = _ -> true;
+        assertClientsAreServed("redirected_queries");
+    }
+}
