@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate;
 
 import java.util.List;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
 /** The states of one or more aggregate calls over the same input, for groups 0, 1, 2, ... For one thread. */
@@ -11,9 +12,16 @@ interface Accumulator {
 
     /**
      * Adds the positions that are set in {@code valid}, a bitmap from {@link InputRows} that this call may modify.
-     * NULL arguments are skipped.
+     * NULL arguments are skipped. No array of the lease is retained.
      */
-    void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid);
+    void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease);
+
+    /** As the other overload, with a lease of its own. */
+    default void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+        try (ArrayLease lease = new ArrayLease()) {
+            addRows(arguments, rows, grouping, valid, lease);
+        }
+    }
 
     void writeState(int group, StateWriter output);
 

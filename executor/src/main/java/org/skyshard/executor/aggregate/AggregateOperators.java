@@ -18,7 +18,8 @@ public final class AggregateOperators {
             case FINAL -> new HashAggregateOperator(new AggregateLayout(node), true, context, downstream);
             case COMPLETE ->
                 aggregate.hasClusteredColumn()
-                        ? new ClusteredAggregateOperator(node, context, downstream)
+                        ? new ClusteredOperator(
+                                node, aggregate.getClusteredColumn(), new ClusterAggregator(node), context, downstream)
                         : new HashAggregateOperator(new AggregateLayout(node), false, context, downstream);
             case UNRECOGNIZED ->
                 throw new SkyshardException(ErrorCode.INTERNAL, "unknown aggregate mode " + aggregate.getModeValue());

@@ -6,6 +6,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
 /** MIN or MAX over {@link OrderedBytes}. */
@@ -28,7 +29,8 @@ final class BytesExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         ColumnVector column = arguments.getFirst();
         rows.excludeNulls(column, valid);
         grouping.visitPositions((group, position) -> {

@@ -10,6 +10,7 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -35,7 +36,8 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         ColumnVector column = arguments.getFirst();
         rows.excludeNulls(column, valid);
         int[] groupIds = grouping.getGroupIds();

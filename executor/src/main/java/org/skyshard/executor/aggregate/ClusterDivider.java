@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
 
@@ -16,8 +17,6 @@ public final class ClusterDivider {
     private final List<Integer> subkeyColumns = new ArrayList<>();
     private final List<DataType> subkeyTypes = new ArrayList<>();
     private CachedGroupTable subkeys;
-    private int[] groupedRows = new int[0];
-    private int[] ids = new int[0];
 
     /** The subkey consists of the key columns other than the clustered one. */
     public ClusterDivider(List<DataType> inputTypes, List<Integer> keyColumns, int clusteredColumn) {
@@ -33,7 +32,7 @@ public final class ClusterDivider {
     /**
      * The selected rows of a batch by group. The groups are numbered cluster by cluster.
      *
-     * @param rows the rows of one group after another, ascending in each; valid until the next division
+     * @param rows the rows of one group after another, ascending in each; an array of the lease
      * @param segments the positions of each group in {@code rows}
      * @param segmentGroups the group of each segment
      * @param clusterGroups the groups of each cluster
@@ -44,22 +43,21 @@ public final class ClusterDivider {
         return !subkeyColumns.isEmpty();
     }
 
-    public Division divideClusters(RowBatch batch, Clusters clusters) {
+    public Division divideClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         int count = batch.getSelection().getCount();
-        if (ids.length < count) {
-            ids = new int[count + count / 4];
-            groupedRows = new int[ids.length + Workspace.PADDING];
-        }
+        int[] groupedRows = lease.takeInts(count);
         if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
             subkeys = new CachedGroupTable(subkeyTypes);
         }
         CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
-            return divideByCodes(codes, clusters, batch.getRowCount());
+            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows);
         }
         int[] rows = batch.getSelection().getRows();
-        subkeys.insertRows(RowCopier.viewColumns(batch, subkeyColumns), rows, count, ids);
-        int[] groupOffsets = assignGroups(clusters.segments());
+        int[] ids = lease.takeInts(count);
+        subkeys.insertSelection(
+                RowCopier.viewColumns(batch, subkeyColumns), batch.getSelection(), batch.getRowCount(), ids);
+        int[] groupOffsets = assignGroups(clusters.segments(), ids);
         int groupCount = groupOffsets[clusters.getCount()];
         return new Division(
                 groupedRows,
@@ -69,7 +67,7 @@ public final class ClusterDivider {
     }
 
     /** Orders the rows by code, and finds each group's extent by counting bits. */
-    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount) {
+    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows) {
         int[] codeOffsets = codes.concatenateRows(groupedRows).offsets();
         int clusterCount = clusters.getCount();
         int[] offsets = new int[codes.bitmaps().size() * clusterCount + 1];
@@ -104,7 +102,7 @@ public final class ClusterDivider {
     }
 
     /** Replaces the subkey IDs by group IDs, and returns the first group of each cluster. */
-    private int[] assignGroups(Segments clusters) {
+    private int[] assignGroups(Segments clusters, int[] ids) {
         int[] latestGroups = new int[subkeys.getGroupCount()];
         Arrays.fill(latestGroups, -1);
         int[] groupOffsets = new int[clusters.count() + 1];

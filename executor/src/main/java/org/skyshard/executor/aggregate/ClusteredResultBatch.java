@@ -7,6 +7,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
@@ -67,7 +68,9 @@ final class ClusteredResultBatch extends ResultBatch {
             List<ColumnVector> arguments = definition.getArguments(input);
             long[] valid = definition.applyFilter(input, groups.rows());
             if (definition.isDistinct()) {
-                deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid);
+                try (ArrayLease lease = new ArrayLease()) {
+                    deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid, lease);
+                }
             }
             accumulators[state] = definition.createAccumulatorIgnoringDistinct(groups.count());
             accumulators[state].addRows(arguments, groups.rows(), groups.grouping(), valid);

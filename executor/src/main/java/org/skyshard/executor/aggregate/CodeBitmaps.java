@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowIndexKernels;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.RowCopier;
 
@@ -61,7 +62,7 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows) {
     /** Returns the table's group of each bitmap. Several codes may have the same string, and so the same group. */
     int[] insertKeys(RowBatch batch, List<Integer> keyColumns, CachedGroupTable table) {
         int[] groups = new int[bitmaps.size()];
-        table.insertUnorderedRows(RowCopier.viewColumns(batch, keyColumns), sampleRows, groups.length, groups);
+        table.insertRows(RowCopier.viewColumns(batch, keyColumns), sampleRows, groups.length, groups);
         return groups;
     }
 
@@ -69,7 +70,8 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows) {
     Segments concatenateRows(int[] output) {
         int[] offsets = new int[bitmaps.size() + 1];
         for (int index = 0; index < bitmaps.size(); index++) {
-            offsets[index + 1] = RowKernels.appendRows(bitmaps.get(index), output, offsets[index]);
+            offsets[index + 1] = RowIndexKernels.convertBitmap(
+                    bitmaps.get(index), Long.SIZE * bitmaps.get(index).length, output, offsets[index]);
         }
         return new Segments(offsets, bitmaps.size());
     }

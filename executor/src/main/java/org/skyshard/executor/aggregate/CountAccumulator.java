@@ -7,6 +7,7 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
 /** Counts the rows in which no argument is NULL. Other accumulators use it for their own row counts. */
@@ -23,7 +24,8 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         for (ColumnVector argument : arguments) {
             rows.excludeNulls(argument, valid);
         }
@@ -75,15 +77,18 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        return new LongColumn(gatherCounts(groups, count), null);
+        return new LongColumn(gatherCounts(groups, count, new long[count]), null);
+    }
+
+    void incrementCount(int group) {
+        counts[group]++;
     }
 
     long getCount(int group) {
         return counts[group] + (sharedCounts == null ? 0 : sharedCounts.counts[group]);
     }
 
-    long[] gatherCounts(int[] groups, int count) {
-        long[] gathered = new long[count];
+    long[] gatherCounts(int[] groups, int count, long[] gathered) {
         for (int i = 0; i < count; i++) {
             gathered[i] = getCount(groups[i]);
         }

@@ -12,6 +12,7 @@ import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
 /** Passes the first occurrence of each combination of group and arguments to another accumulator. */
@@ -43,14 +44,15 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         for (ColumnVector argument : arguments) {
             rows.excludeNulls(argument, valid);
         }
         int[] indexes = rows.getRows();
         int[] groupIds = grouping.getGroupIds();
-        int[] validRows = new int[rows.getCount()];
-        int[] validGroups = new int[rows.getCount()];
+        int[] validRows = lease.takeInts(rows.getCount());
+        int[] validGroups = lease.takeInts(rows.getCount());
         int validCount = 0;
         for (int i = 0; i < rows.getCount(); i++) {
             validRows[validCount] = indexes[i];

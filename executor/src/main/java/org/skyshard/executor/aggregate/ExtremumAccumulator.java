@@ -5,12 +5,16 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 
 /** MIN, MAX, BOOL_AND and BOOL_OR over {@link OrderedKeys}. A minimum is kept as the maximum of the inverted keys. */
 final class ExtremumAccumulator implements Accumulator {
     private final DataType type;
+    /** Positive for the groups that have a value. */
     private final CountAccumulator counts = new CountAccumulator();
     /** For each extremum that is needed: -1 for the minimum, 0 for the maximum. */
     private final long[] inversions;
@@ -39,14 +43,19 @@ final class ExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
-        Workspace workspace = Workspace.getInstance(rows.getCount());
-        OrderedKeys.gatherKeys(arguments.getFirst(), rows, workspace.keys, valid);
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        ColumnVector column = arguments.getFirst();
+        if (grouping.hasRuns() && (column instanceof FloatColumn || column instanceof DoubleColumn)) {
+            addRuns(column, rows, grouping, valid, lease);
+            return;
+        }
+        long[] keys = OrderedKeys.gatherKeys(column, rows, valid, lease);
+        long[] maskedKeys = lease.takeLongs(rows.getCount());
         counts.addPositions(grouping, valid);
         for (int index = 0; index < maxima.length; index++) {
-            KeyKernels.maskKeys(
-                    workspace.keys, rows.getCount(), valid, inversions[index], Long.MIN_VALUE, workspace.digits);
-            grouping.addMaxima(workspace.digits, maxima[index]);
+            KeyKernels.maskKeys(keys, rows.getCount(), valid, inversions[index], Long.MIN_VALUE, maskedKeys);
+            grouping.addMaxima(maskedKeys, maxima[index]);
         }
     }
 
@@ -95,6 +104,33 @@ final class ExtremumAccumulator implements Accumulator {
     @Override
     public long getRetainedBytes() {
         return counts.getRetainedBytes() * (1 + maxima.length);
+    }
+
+    private void addRuns(ColumnVector column, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        double[] runMinima = lease.takeDoubles(grouping.getRunCount());
+        double[] runMaxima = lease.takeDoubles(grouping.getRunCount());
+        if (column instanceof FloatColumn(float[] values)) {
+            ExtremumKernels.findExtrema(
+                    rows.gatherValues(values, lease.takeFloats(rows.getCount())),
+                    valid,
+                    grouping,
+                    runMinima,
+                    runMaxima);
+        } else {
+            double[] values = rows.gatherValues(((DoubleColumn) column).values(), lease.takeDoubles(rows.getCount()));
+            ExtremumKernels.findExtrema(values, valid, grouping, runMinima, runMaxima);
+        }
+        int[] groups = grouping.getRunGroups();
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            if (runMinima[run] <= runMaxima[run]) {
+                counts.incrementCount(groups[run]);
+                for (int index = 0; index < maxima.length; index++) {
+                    long key = OrderedKeys.encodeDouble(inversions[index] == 0 ? runMaxima[run] : runMinima[run])
+                            ^ inversions[index];
+                    maxima[index][groups[run]] = Math.max(maxima[index][groups[run]], key);
+                }
+            }
+        }
     }
 
     private static long getInversion(AggregateCall call) {

@@ -6,6 +6,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.RowCopier;
@@ -21,8 +22,7 @@ final class GroupAssigner {
 
     private final AggregateLayout layout;
     private final CachedGroupTable table;
-    private int[] groupIds = new int[0];
-    private int[] groupedRows = new int[0];
+
     /** Whether the previous batch had long runs, as it does for a sky cell or an attribute of the parent row. */
     private boolean expectsRuns;
 
@@ -31,10 +31,10 @@ final class GroupAssigner {
         this.table = table;
     }
 
-    /** Valid until the next call of the assigner. */
+    /** Valid until the lease is closed. */
     record Assignment(InputRows rows, Grouping grouping) {}
 
-    Assignment assignGroups(RowBatch batch) {
+    Assignment assignGroups(RowBatch batch, ArrayLease lease) {
         List<Integer> keyColumns = layout.getKeyColumns();
         if (keyColumns.isEmpty()) {
             InputRows rows = InputRows.createForRuns(batch);
@@ -42,58 +42,54 @@ final class GroupAssigner {
         }
         Selection selection = batch.getSelection();
         int count = selection.getCount();
-        reserveRows(count);
-        CodeBitmaps codes = layout.readsArguments() ? CodeBitmaps.divideRows(batch, keyColumns) : null;
+        CodeBitmaps codes = layout.prefersRuns() ? CodeBitmaps.divideRows(batch, keyColumns) : null;
         if (codes != null) {
-            return assignSegments(codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
+            int[] groupedRows = lease.takeInts(count);
+            return assignSegments(
+                    groupedRows, codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
         }
         InputRows rows = InputRows.createFromSelection(selection, batch.getRowCount());
         if (expectsRuns) {
-            return new Assignment(rows, assignRuns(batch));
+            return new Assignment(rows, assignRuns(batch, rows, lease));
         }
-        int[] ids = insertRows(batch, keyColumns);
+        int[] ids = insertRows(batch, keyColumns, lease);
         expectsRuns = count >= SAMPLED_ROW_COUNT && countChanges(ids) * 2 * MINIMUM_RUN_LENGTH < SAMPLED_ROW_COUNT;
         int groupCount = table.getGroupCount();
         if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
+            int[] groupedRows = lease.takeInts(count);
             Segments segments = Segments.sortByIds(selection.getRows(), ids, count, groupCount, groupedRows);
-            return assignSegments(segments, Indexes.createSequence(0, groupCount));
+            return assignSegments(groupedRows, segments, Indexes.createSequence(0, groupCount));
         }
         return new Assignment(rows, Grouping.createFromIds(ids, count));
     }
 
-    /** Returns the group of each selected row. The array is valid until the next call of the assigner. */
-    int[] insertRows(RowBatch batch, List<Integer> keyColumns) {
-        Selection selection = batch.getSelection();
-        reserveRows(selection.getCount());
-        table.insertRows(RowCopier.viewColumns(batch, keyColumns), selection.getRows(), selection.getCount(), groupIds);
+    /** Returns the group of each selected row, in an array of the lease. */
+    int[] insertRows(RowBatch batch, List<Integer> keyColumns, ArrayLease lease) {
+        int[] groupIds = lease.takeInts(batch.getSelection().getCount());
+        table.insertSelection(
+                RowCopier.viewColumns(batch, keyColumns), batch.getSelection(), batch.getRowCount(), groupIds);
         return groupIds;
     }
 
-    private Assignment assignSegments(Segments segments, int[] groups) {
+    private static Assignment assignSegments(int[] groupedRows, Segments segments, int[] groups) {
         return new Assignment(
                 InputRows.createFromList(groupedRows, segments.getPositionCount()),
                 Grouping.createFromSegments(segments, groups));
     }
 
     /** Looks up only the first row of each run of equal keys. */
-    private Grouping assignRuns(RowBatch batch) {
+    private Grouping assignRuns(RowBatch batch, InputRows rows, ArrayLease lease) {
         List<ColumnVector> keys = RowCopier.viewColumns(batch, layout.getKeyColumns());
         List<ColumnVector> comparedKeys = new ArrayList<>(keys);
         // Different codes of one string only divide a run.
         comparedKeys.replaceAll(key -> key instanceof BytesColumn strings ? new IntColumn(strings.codes(), null) : key);
-        Selection selection = batch.getSelection();
-        Segments runs = Segments.createSingle(selection.getCount()).splitByKeys(comparedKeys, selection.getRows());
-        int[] firstRows = Indexes.gatherElements(selection.getRows(), runs.offsets(), runs.count());
+        Segments runs = Segments.createSingle(rows.getCount()).splitByKeys(comparedKeys, rows);
+        int[] firstRows =
+                rows.isDense() ? runs.offsets() : Indexes.gatherElements(rows.getRows(), runs.offsets(), runs.count());
+        int[] groupIds = lease.takeInts(runs.count());
         table.insertRows(keys, firstRows, runs.count(), groupIds);
-        expectsRuns = runs.count() * MINIMUM_RUN_LENGTH <= selection.getCount();
+        expectsRuns = runs.count() * MINIMUM_RUN_LENGTH <= rows.getCount();
         return Grouping.createFromSegments(runs, groupIds);
-    }
-
-    private void reserveRows(int count) {
-        if (groupIds.length < count) {
-            groupIds = new int[count + count / 4];
-            groupedRows = new int[groupIds.length + Workspace.PADDING];
-        }
     }
 
     private static int countChanges(int[] ids) {

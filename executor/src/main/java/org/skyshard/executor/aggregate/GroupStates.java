@@ -10,6 +10,7 @@ import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
@@ -55,13 +56,17 @@ final class GroupStates {
 
     void addRows(RowBatch batch) {
         rowCount += batch.getSelection().getCount();
-        GroupAssigner.Assignment assignment = assigner.assignGroups(batch);
-        reserveGroups();
-        if (accumulators.length > 0) {
-            assignment.grouping().shareCounts(sharedCounts);
-        }
-        for (int state = 0; state < accumulators.length; state++) {
-            layout.getStates().get(state).addRows(accumulators[state], batch, assignment.rows(), assignment.grouping());
+        try (ArrayLease lease = new ArrayLease()) {
+            GroupAssigner.Assignment assignment = assigner.assignGroups(batch, lease);
+            reserveGroups();
+            if (accumulators.length > 0) {
+                assignment.grouping().shareCounts(sharedCounts);
+            }
+            for (int state = 0; state < accumulators.length; state++) {
+                layout.getStates()
+                        .get(state)
+                        .addRows(accumulators[state], batch, assignment.rows(), assignment.grouping());
+            }
         }
     }
 
@@ -71,15 +76,17 @@ final class GroupStates {
         rowCount += count;
         List<Integer> keyColumns =
                 IntStream.range(0, layout.getKeyCount()).boxed().toList();
-        int[] groupIds = assigner.insertRows(batch, keyColumns);
-        reserveGroups();
-        int[] indexes = batch.getSelection().getRows();
-        for (int state = 0; state < accumulators.length; state++) {
-            int column = layout.getStateColumn(layout.getStates().get(state));
-            StateReader reader = new StateReader((BytesColumn) batch.getColumn(column));
-            for (int i = 0; i < count; i++) {
-                reader.seekRow(indexes[i]);
-                accumulators[state].mergeState(groupIds[i], reader);
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] groupIds = assigner.insertRows(batch, keyColumns, lease);
+            reserveGroups();
+            int[] indexes = batch.getSelection().getRows();
+            for (int state = 0; state < accumulators.length; state++) {
+                int column = layout.getStateColumn(layout.getStates().get(state));
+                StateReader reader = new StateReader((BytesColumn) batch.getColumn(column));
+                for (int i = 0; i < count; i++) {
+                    reader.seekRow(indexes[i]);
+                    accumulators[state].mergeState(groupIds[i], reader);
+                }
             }
         }
     }

@@ -2,10 +2,11 @@ package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.operator.ArrayLease;
 
 /** An append-only list of keys for each group, stored as one array that is sorted by group when it is read. */
 final class GroupedKeys {
-    private long[] keys = new long[Workspace.PADDING];
+    private long[] keys = new long[ArrayLease.PADDING];
     private int keyCount;
     /** Segment i holds consecutive keys of group {@code segmentGroups[i]}, and ends at {@code segmentEnds[i]}. */
     private int[] segmentGroups = new int[4];
@@ -18,7 +19,7 @@ final class GroupedKeys {
 
     /** Returns the array of keys, with room for {@code count} more and for padding. */
     long[] reserveKeys(int count) {
-        int required = Math.addExact(keyCount, count + Workspace.PADDING);
+        int required = Math.addExact(keyCount, count + ArrayLease.PADDING);
         if (required > keys.length) {
             keys = Arrays.copyOf(keys, Math.max(required, keys.length + keys.length / 2));
         }
@@ -82,7 +83,7 @@ final class GroupedKeys {
 
     private void sortByGroup(int[] offsets) {
         int[] cursors = offsets.clone();
-        long[] sortedKeys = new long[keyCount + Workspace.PADDING];
+        long[] sortedKeys = new long[keyCount + ArrayLease.PADDING];
         for (int segment = 0, start = 0; segment < segmentCount; start = segmentEnds[segment++]) {
             int length = segmentEnds[segment] - start;
             int cursor = cursors[segmentGroups[segment]];

@@ -11,8 +11,6 @@ import org.skyshard.common.vector.Prefetch;
  * states.
  */
 final class Grouping {
-    /** The number of digits whose sum cannot overflow a limb of {@link ExactSums}. */
-    static final int MAXIMUM_RUN_LENGTH = 4096;
 
     private static final int[] NO_RUNS = {};
 
@@ -47,27 +45,9 @@ final class Grouping {
         return createFromRuns(segments.getPositionCount(), segments.offsets(), ends, groups, segments.count());
     }
 
-    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. Starts are ascending. */
+    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. Neither bound decreases. */
     static Grouping createFromRuns(int count, int[] starts, int[] ends, int[] groups, int runCount) {
-        int splitCapacity = runCount;
-        for (int run = 0; count > MAXIMUM_RUN_LENGTH && run < runCount; run++) {
-            splitCapacity += Math.max(0, ends[run] - starts[run] - 1) / MAXIMUM_RUN_LENGTH;
-        }
-        if (splitCapacity == runCount) {
-            return new Grouping(count, starts, ends, groups, runCount);
-        }
-        int[] splitStarts = new int[splitCapacity];
-        int[] splitEnds = new int[splitCapacity];
-        int[] splitGroups = new int[splitCapacity];
-        int splitCount = 0;
-        for (int run = 0; run < runCount; run++) {
-            for (int start = starts[run]; start < ends[run]; start += MAXIMUM_RUN_LENGTH) {
-                splitStarts[splitCount] = start;
-                splitEnds[splitCount] = Math.min(ends[run], start + MAXIMUM_RUN_LENGTH);
-                splitGroups[splitCount++] = groups[run];
-            }
-        }
-        return new Grouping(count, splitStarts, splitEnds, splitGroups, splitCount);
+        return new Grouping(count, starts, ends, groups, runCount);
     }
 
     int getCount() {

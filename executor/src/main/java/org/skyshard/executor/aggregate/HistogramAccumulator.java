@@ -6,6 +6,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -44,13 +45,13 @@ final class HistogramAccumulator implements Accumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         int count = rows.getCount();
-        long[] keys = Workspace.getInstance(count).keys;
-        OrderedKeys.gatherKeys(arguments.getFirst(), rows, keys, valid);
+        long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
         totalCounts.addPositions(grouping, valid);
         if (arguments.size() > 1) {
-            excludeOutsideBounds(keys, arguments, rows, grouping, valid);
+            excludeOutsideBounds(keys, arguments, rows, grouping, valid, lease);
         }
         int[] groupIds = grouping.getGroupIds();
         for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
@@ -107,18 +108,20 @@ final class HistogramAccumulator implements Accumulator {
     }
 
     private void excludeOutsideBounds(
-            long[] keys, List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+            long[] keys,
+            List<ColumnVector> arguments,
+            InputRows rows,
+            Grouping grouping,
+            long[] valid,
+            ArrayLease lease) {
         int count = rows.getCount();
-        Workspace workspace = Workspace.getInstance(count);
-        double[] values = workspace.firstValues;
+        double[] values = lease.takeDoubles(count);
         for (int i = 0; i < count; i++) {
             values[i] = OrderedKeys.convertToDouble(keys[i], type);
         }
-        double[] bounds = workspace.secondValues;
-        rows.gatherDoubles(arguments.get(1), bounds, valid);
-        belowCounts.addPositions(grouping, ValueKernels.removeLess(values, bounds, count, valid));
-        rows.gatherDoubles(arguments.get(2), bounds, valid);
-        ValueKernels.removeLess(bounds, values, count, valid);
+        double[] lowerBounds = rows.gatherDoubles(arguments.get(1), valid, lease);
+        belowCounts.addPositions(grouping, ValueKernels.removeLess(values, lowerBounds, count, valid));
+        ValueKernels.removeLess(rows.gatherDoubles(arguments.get(2), valid, lease), values, count, valid);
     }
 
     /** The bounds enclose the ranks of both kinds of percentile. */

@@ -42,4 +42,13 @@ public final class Indexes {
         }
         return occurrences;
     }
+
+    /** Returns the first index in [start, end) of the ascending values whose element exceeds {@code limit}, or {@code end}. */
+    static int findFirstGreater(int[] values, int start, int end, int limit) {
+        int index = start;
+        while (index < end && values[index] <= limit) {
+            index++;
+        }
+        return index;
+    }
 }

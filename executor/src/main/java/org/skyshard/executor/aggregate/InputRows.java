@@ -13,6 +13,8 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 
@@ -22,46 +24,45 @@ import org.skyshard.executor.operator.Selection;
  */
 final class InputRows {
     /** From this fraction of selected rows on, processing the others too costs less than gathering. */
-    private static final double MINIMUM_DENSE_FRACTION = 0.4;
+    private static final double MINIMUM_DENSE_FRACTION = 0.6;
+
+    private static final int UNKNOWN_ROW_COUNT = -1;
 
     private final @Nullable Selection selection;
     private final int count;
+    private final int batchRowCount;
     private final boolean dense;
     private int @Nullable [] rows;
 
-    private InputRows(@Nullable Selection selection, int @Nullable [] rows, int count, boolean dense) {
+    private InputRows(@Nullable Selection selection, int @Nullable [] rows, int count, int batchRowCount) {
         this.selection = selection;
         this.rows = rows;
         this.count = count;
-        this.dense = dense;
+        this.batchRowCount = batchRowCount;
+        dense = count == batchRowCount;
     }
 
     /** Returns the selected rows, in ascending order. */
     static InputRows createFromSelection(Selection selection, int batchRowCount) {
-        return new InputRows(selection, null, selection.getCount(), selection.getCount() == batchRowCount);
+        return new InputRows(selection, null, selection.getCount(), batchRowCount);
     }
 
     /** Returns the selected rows or, if most are selected, all rows with the others invalid. */
     static InputRows createForRuns(RowBatch batch) {
         Selection selection = batch.getSelection();
         return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
-                ? new InputRows(selection, null, batch.getRowCount(), true)
+                ? new InputRows(selection, null, batch.getRowCount(), batch.getRowCount())
                 : createFromSelection(selection, batch.getRowCount());
     }
 
     /** Returns the first {@code count} elements of {@code rows}, which are in any order. */
     static InputRows createFromList(int[] rows, int count) {
-        return new InputRows(null, rows, count, false);
+        return new InputRows(null, rows, count, UNKNOWN_ROW_COUNT);
     }
 
     /** Returns true if each position is its row. */
     boolean isDense() {
         return dense;
-    }
-
-    /** Returns true if the rows are known to be in ascending order. */
-    boolean isAscending() {
-        return selection != null;
     }
 
     int getRow(int position) {
@@ -120,8 +121,11 @@ final class InputRows {
     /** Clears the positions in {@code valid} at which the column is NULL. */
     void excludeNulls(ColumnVector column, long[] valid) {
         switch (column) {
-            case FloatColumn _, DoubleColumn _ ->
-                gatherDoubles(column, Workspace.getInstance(count).firstValues, valid);
+            case FloatColumn _, DoubleColumn _ -> {
+                try (ArrayLease lease = new ArrayLease()) {
+                    Addends.gatherComponents(column, this, valid, lease);
+                }
+            }
             case BooleanColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);
             case IntColumn(int[] _, long[] nulls) -> excludeRows(nulls, valid);
             case LongColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);
@@ -136,20 +140,50 @@ final class InputRows {
     }
 
     /** Reads a REAL or DOUBLE column, clears its NULL positions in {@code valid}, and writes zero at invalid ones. */
-    ValueKernels.Magnitudes gatherDoubles(ColumnVector column, double[] output, long[] valid) {
-        if (column instanceof FloatColumn(float[] values)) {
-            gatherFloats(values, output);
-        } else if (dense) {
-            double[] values = ((DoubleColumn) column).values();
-            // The column has no padding, so its last, incomplete word goes through the output.
-            int tailStart = count & -Long.SIZE;
-            System.arraycopy(values, tailStart, output, tailStart, count - tailStart);
-            return ValueKernels.maskDoubles(values, 0, tailStart, valid, output)
-                    .combineWith(ValueKernels.maskDoubles(output, tailStart, count, valid, output));
-        } else {
-            gatherDoubles(((DoubleColumn) column).values(), output);
+    double[] gatherDoubles(ColumnVector column, long[] valid, ArrayLease lease) {
+        Addends addends = Addends.gatherComponents(column, this, valid, lease).getFirst();
+        if (addends.floats() == null) {
+            return addends.doubles();
         }
-        return ValueKernels.maskDoubles(output, 0, count, valid, output);
+        double[] doubles = lease.takeDoubles(count);
+        addends.copyValues(0, count, doubles);
+        return doubles;
+    }
+
+    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
+    float[] gatherValues(float[] values, float[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
+    }
+
+    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
+    double[] gatherValues(double[] values, double[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
     }
 
     /** Reads a BOOLEAN, integer or TIMESTAMP column, and clears its NULL positions in {@code valid}. */
@@ -167,28 +201,16 @@ final class InputRows {
         excludeNulls(column, valid);
     }
 
-    private void gatherFloats(float[] values, double[] output) {
-        if (dense) {
-            ValueKernels.widenFloats(values, count, output);
-            return;
-        }
-        int[] indexes = getRows();
-        for (int i = 0; i < count; i++) {
-            output[i] = values[indexes[i]];
-        }
-    }
-
-    private void gatherDoubles(double[] values, double[] output) {
-        int[] indexes = getRows();
-        for (int i = 0; i < count; i++) {
-            output[i] = values[indexes[i]];
-        }
-    }
-
     private void gatherIntegers(int[] values, long[] output) {
-        if (dense) {
-            for (int i = 0; i < count; i++) {
-                output[i] = values[i];
+        if (selection != null) {
+            try (ArrayLease lease = new ArrayLease()) {
+                int[] source = dense ? values : lease.takeInts(count);
+                if (!dense) {
+                    CompressKernels.compressValues(values, selection, batchRowCount, source);
+                }
+                for (int i = 0; i < count; i++) {
+                    output[i] = source[i];
+                }
             }
             return;
         }
@@ -201,6 +223,10 @@ final class InputRows {
     private void gatherLongs(long[] values, long[] output) {
         if (dense) {
             System.arraycopy(values, 0, output, 0, count);
+            return;
+        }
+        if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, output);
             return;
         }
         int[] indexes = getRows();

@@ -11,8 +11,9 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.executor.operator.ArrayLease;
 
-/** Vector loops over {@link OrderedKeys}. They read and write whole vectors, so arrays need {@link Workspace#PADDING}. */
+/** Vector loops over {@link OrderedKeys}. They read and write whole vectors, so arrays need {@link ArrayLease#PADDING}. */
 final class KeyKernels {
     private static final VectorSpecies<Integer> NARROW_INTS =
             VectorSpecies.of(int.class, VectorShape.forBitSize(LANES * Integer.SIZE));
@@ -35,28 +36,9 @@ final class KeyKernels {
 
     /** Writes {@code key ^ inversion} at the positions in {@code valid}, and {@code replacement} at the others. */
     static void maskKeys(long[] keys, int count, long[] valid, long inversion, long replacement, long[] output) {
-        LongVector replacements = LongVector.broadcast(LONGS, replacement);
-        for (int start = 0; start < count; start += Long.SIZE) {
-            long bits = valid[start >>> 6];
-            for (int i = 0; i < Long.SIZE; i += LANES) {
-                LongVector vector =
-                        LongVector.fromArray(LONGS, keys, start + i).lanewise(VectorOperators.XOR, inversion);
-                replacements
-                        .blend(vector, VectorMask.fromLong(LONGS, bits >>> i))
-                        .intoArray(output, start + i);
-            }
-        }
-    }
-
-    /** Copies the keys at the positions in {@code valid} to {@code output}, from {@code offset} on. */
-    static void compressKeys(long[] keys, int count, long[] valid, long[] output, int offset) {
-        int end = offset;
         for (int i = 0; i < count; i += LANES) {
-            long bits = valid[i >>> 6] >>> i & (1L << LANES) - 1;
-            LongVector.fromArray(LONGS, keys, i)
-                    .compress(VectorMask.fromLong(LONGS, bits))
-                    .intoArray(output, end);
-            end += Long.bitCount(bits);
+            LongVector vector = LongVector.fromArray(LONGS, keys, i).lanewise(VectorOperators.XOR, inversion);
+            LaneMasks.replaceLanes(vector, valid[i >>> 6] >>> i, replacement).intoArray(output, i);
         }
     }
 

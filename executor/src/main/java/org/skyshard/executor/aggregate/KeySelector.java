@@ -1,5 +1,7 @@
 package org.skyshard.executor.aggregate;
 
+import org.skyshard.executor.operator.ArrayLease;
+
 /** Finds order statistics of keys in expected linear time. Holds its buffers, so one thread uses it at a time. */
 final class KeySelector {
     /** Up to this length, ranking all keys is faster than partitioning them further. */
@@ -16,8 +18,8 @@ final class KeySelector {
         long[] source = keys;
         int start = first;
         int length = end - first;
-        if (length > RANKED_LENGTH && buffer.length < length + Workspace.PADDING) {
-            buffer = new long[Math.max(length + Workspace.PADDING, 2 * buffer.length)];
+        if (length > RANKED_LENGTH && buffer.length < length + ArrayLease.PADDING) {
+            buffer = new long[Math.max(length + ArrayLease.PADDING, 2 * buffer.length)];
         }
         int rank = (int) ranks.lower();
         // The least key above those that remain.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
 /**
@@ -42,19 +43,20 @@ final class MomentAccumulator implements Accumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
-        Workspace workspace = Workspace.getInstance(rows.getCount());
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        SumAdder adder = new SumAdder(grouping, lease);
         List<List<Addends>> components = new ArrayList<>(argumentCount);
         if (argumentCount > 1) {
             rows.excludeNulls(arguments.get(1), valid);
         }
         for (int argument = 0; argument < argumentCount; argument++) {
-            double[] buffer = argument == 0 ? workspace.firstValues : workspace.secondValues;
-            components.add(Addends.gatherComponents(arguments.get(argument), rows, valid, buffer));
+
+            components.add(Addends.gatherComponents(arguments.get(argument), rows, valid, lease));
             for (Addends addends : components.get(argument)) {
-                sums[argument].addValues(addends, grouping);
+                adder.addValues(addends, sums[argument]);
                 if (Double.isInfinite(addends.bound())) {
-                    flagInfinities(argument, addends.values(), grouping);
+                    flagInfinities(argument, addends, grouping);
                 }
             }
         }
@@ -62,7 +64,7 @@ final class MomentAccumulator implements Accumulator {
         for (int product = 0; product < sums.length - argumentCount; product++) {
             for (Addends left : components.get(product / 2)) {
                 for (Addends right : components.get((product + 1) / 2)) {
-                    sums[argumentCount + product].addProducts(left, right, grouping);
+                    adder.addProducts(left, right, sums[argumentCount + product]);
                 }
             }
         }
@@ -99,7 +101,9 @@ final class MomentAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        return new MomentResults(this, groups, count).computeColumn(call);
+        try (ArrayLease lease = new ArrayLease()) {
+            return new MomentResults(this, groups, count, lease).computeColumn(call);
+        }
     }
 
     @Override
@@ -134,10 +138,10 @@ final class MomentAccumulator implements Accumulator {
                 + ((flags & NEGATIVE_INFINITY) == 0 ? 0 : Double.NEGATIVE_INFINITY);
     }
 
-    private void flagInfinities(int argument, double[] values, Grouping grouping) {
+    private void flagInfinities(int argument, Addends addends, Grouping grouping) {
         grouping.visitPositions((group, i) -> {
-            if (Double.isInfinite(values[i])) {
-                int flag = values[i] > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+            if (Double.isInfinite(addends.getValue(i))) {
+                int flag = addends.getValue(i) > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
                 addFlags(group, flag << INFINITY_FLAG_BITS * argument);
             }
         });

@@ -8,6 +8,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -27,13 +28,15 @@ final class MomentResults {
     private final MomentAccumulator moments;
     private final int[] groups;
     private final int count;
+    private final ArrayLease lease;
     private final long[] rowCounts;
 
-    MomentResults(MomentAccumulator moments, int[] groups, int count) {
+    MomentResults(MomentAccumulator moments, int[] groups, int count, ArrayLease lease) {
+        this.lease = lease;
         this.moments = moments;
         this.groups = groups;
         this.count = count;
-        rowCounts = moments.getCounts().gatherCounts(groups, count);
+        rowCounts = moments.getCounts().gatherCounts(groups, count, lease.takeLongs(count));
     }
 
     ColumnVector computeColumn(AggregateCall call) {
@@ -69,7 +72,7 @@ final class MomentResults {
 
     /** Divides by one, or by zero if there is no row. */
     private Quotients computeSums() {
-        long[] divisors = new long[count];
+        long[] divisors = lease.takeLongs(count);
         for (int i = 0; i < count; i++) {
             divisors[i] = -rowCounts[i] >>> 63;
         }
@@ -102,7 +105,7 @@ final class MomentResults {
     private WideNumbers computeScatter(int first, int second) {
         WideNumbers firstSums = gatherSums(first);
         return WideNumbers.subtractProducts(
-                WideNumbers.createFromIntegers(rowCounts, count),
+                WideNumbers.createFromIntegers(rowCounts, count, lease),
                 gatherProductSums(first, second),
                 firstSums,
                 first == second ? firstSums : gatherSums(second));
@@ -169,7 +172,7 @@ final class MomentResults {
     }
 
     private long[] computeDegreesOfFreedom() {
-        long[] degrees = new long[count];
+        long[] degrees = lease.takeLongs(count);
         for (int i = 0; i < count; i++) {
             degrees[i] = rowCounts[i] - 1;
         }
@@ -177,10 +180,10 @@ final class MomentResults {
     }
 
     private WideNumbers gatherSums(int argument) {
-        return moments.getSums(argument).gatherSums(groups, count);
+        return moments.getSums(argument).gatherSums(groups, count, lease);
     }
 
     private WideNumbers gatherProductSums(int first, int second) {
-        return moments.getProductSums(first, second).gatherSums(groups, count);
+        return moments.getProductSums(first, second).gatherSums(groups, count, lease);
     }
 }

@@ -10,6 +10,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.operator.ArrayLease;
 
 /** Maps the values of the types that fit 64 bits to longs with the same order and the same equality. */
 public final class OrderedKeys {
@@ -19,15 +20,17 @@ public final class OrderedKeys {
         return type != DataType.VARCHAR && type != DataType.BINARY && type != DataType.DECIMAL;
     }
 
-    /** Writes the key of each position, and clears the NULL positions in {@code valid}. */
-    static void gatherKeys(ColumnVector column, InputRows rows, long[] keys, long[] valid) {
+    /** Returns the key of each position, and clears the NULL positions in {@code valid}. */
+    static long[] gatherKeys(ColumnVector column, InputRows rows, long[] valid, ArrayLease lease) {
+        long[] keys = lease.takeLongs(rows.getCount());
         if (column instanceof FloatColumn || column instanceof DoubleColumn) {
-            double[] values = Workspace.getInstance(rows.getCount()).firstValues;
-            rows.gatherDoubles(column, values, valid);
-            KeyKernels.encodeDoubles(values, rows.getCount(), keys);
+            try (ArrayLease temporary = new ArrayLease()) {
+                KeyKernels.encodeDoubles(rows.gatherDoubles(column, valid, temporary), rows.getCount(), keys);
+            }
         } else {
             rows.gatherLongs(column, keys, valid);
         }
+        return keys;
     }
 
     /** Returns the key of a row that is not NULL. */

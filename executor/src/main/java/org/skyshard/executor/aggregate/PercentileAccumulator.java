@@ -7,6 +7,10 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -27,12 +31,14 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     }
 
     @Override
-    public void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
-        long[] keys = Workspace.getInstance(rows.getCount()).keys;
-        OrderedKeys.gatherKeys(arguments.getFirst(), rows, keys, valid);
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
         if (grouping.hasRuns() && rows.getCount() > 0) {
             int offset = values.getKeyCount();
-            KeyKernels.compressKeys(keys, rows.getCount(), valid, values.reserveKeys(rows.getCount()), offset);
+            Selection positions = new RowSelection().setBitmap(valid, rows.getCount());
+            CompressKernels.compressValues(keys, positions, rows.getCount(), keys);
+            System.arraycopy(keys, 0, values.reserveKeys(positions.getCount()), offset, positions.getCount());
             BitRanks ranks = new BitRanks(valid, rows.getCount());
             for (int run = 0; run < grouping.getRunCount(); run++) {
                 values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));

@@ -1,7 +1,6 @@
 package org.skyshard.executor.aggregate;
 
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.skyshard.common.vector.Bitmaps;
@@ -10,7 +9,6 @@ import org.skyshard.common.vector.Bitmaps;
 final class RowKernels {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     static final int LANES = INTS.length();
-    private static final int[] LANE_INDEXES = IntVector.zero(INTS).addIndex(1).toArray();
 
     private RowKernels() {}
 
@@ -31,21 +29,6 @@ final class RowKernels {
             bitmap[i >>> 6] |= (codes[i] == code ? 1L : 0) << i;
         }
         return bitmap;
-    }
-
-    /** Writes the indexes of the set bits from {@code offset} on, and returns the end. The output needs padding. */
-    static int appendRows(long[] bitmap, int[] output, int offset) {
-        IntVector rows = IntVector.fromArray(INTS, LANE_INDEXES, 0);
-        int end = offset;
-        for (long word : bitmap) {
-            for (int i = 0; i < Long.SIZE; i += LANES) {
-                long bits = word >>> i & (1L << LANES) - 1;
-                rows.compress(VectorMask.fromLong(INTS, bits)).intoArray(output, end);
-                end += Long.bitCount(bits);
-                rows = rows.add(LANES);
-            }
-        }
-        return end;
     }
 
     /**

@@ -6,6 +6,8 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowIndexKernels;
 
 /**
  * Implements DISTINCT for groups that are complete runs of one batch. It keeps IDs of the values from batch to batch,
@@ -27,10 +29,12 @@ final class RunDeduplicator {
     }
 
     /** Clears the positions in {@code valid} whose arguments occur at an earlier valid position of their group. */
-    void excludeDuplicates(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
-        int[] positions = new int[rows.getCount() + Workspace.PADDING];
-        int count = RowKernels.appendRows(valid, positions, 0);
-        int[] ids = identifyValues(arguments, rows, positions, count);
+    void excludeDuplicates(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        int[] positions = lease.takeInts(rows.getCount());
+        int count = RowIndexKernels.convertBitmap(valid, rows.getCount(), positions, 0);
+        int[] ids = lease.takeInts(count);
+        identifyValues(arguments, rows, positions, count, ids);
         BitRanks ranks = new BitRanks(valid, rows.getCount());
         int[] groups = grouping.getRunGroups();
         int firstCount = 0;
@@ -48,20 +52,14 @@ final class RunDeduplicator {
         }
     }
 
-    private int[] identifyValues(List<ColumnVector> arguments, InputRows rows, int[] positions, int count) {
+    private void identifyValues(List<ColumnVector> arguments, InputRows rows, int[] positions, int count, int[] ids) {
         if (values.getRetainedBytes() > MAXIMUM_RETAINED_BYTES) {
             values = new CachedGroupTable(argumentTypes);
         }
         int[] validRows = rows.isDense() ? positions : Indexes.gatherElements(rows.getRows(), positions, count);
-        int[] ids = new int[count];
-        if (rows.isAscending()) {
-            values.insertRows(arguments, validRows, count, ids);
-        } else {
-            values.insertUnorderedRows(arguments, validRows, count, ids);
-        }
+        values.insertRows(arguments, validRows, count, ids);
         if (lastGroups.length < values.getGroupCount()) {
             lastGroups = new long[2 * values.getGroupCount()];
         }
-        return ids;
     }
 }

@@ -2,7 +2,6 @@ package org.skyshard.executor.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
@@ -12,6 +11,7 @@ import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.executor.sort.RowSorter;
@@ -25,9 +25,11 @@ public final class SegmentSorter {
     private SegmentSorter() {}
 
     /** Returns the rows in the order of the keys within each segment. Ties keep their order. */
-    public static int[] sortSegments(RowBatch batch, List<SortKey> keys, int[] rows, Segments segments) {
+    public static int[] sortSegments(
+            RowBatch batch, List<SortKey> keys, int[] rows, Segments segments, ArrayLease lease) {
         int count = segments.getPositionCount();
-        int[] sorted = Arrays.copyOf(rows, count);
+        int[] sorted = lease.takeInts(count);
+        System.arraycopy(rows, 0, sorted, 0, count);
         SortKey key = keys.getFirst();
         ColumnVector column = batch.getColumn(key.getColumn());
         if (column instanceof BytesColumn || column instanceof DecimalColumn) {
@@ -38,10 +40,10 @@ public final class SegmentSorter {
             sortRanges(batch, keys, sorted, ranges);
             return sorted;
         }
-        long[] words = gatherWords(column, key, InputRows.createFromList(rows, count));
-        int[] prefixes = Workspace.getInstance(count).prefixes;
+        long[] words = gatherWords(column, key, InputRows.createFromList(rows, count), lease);
+        int[] prefixes = lease.takeInts(count);
         boolean exact = KeyKernels.computePrefixes(words, count, prefixes);
-        int[] ranks = new int[Math.min(count, RANKED_LENGTH) + 2 * RowKernels.LANES];
+        int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
         // A NULL has the word of an extreme BIGINT, so their ties need the full comparison.
         boolean tiesAreFinal =
                 exact && keys.size() == 1 && !(column instanceof LongColumn longs && longs.nulls() != null);
@@ -66,10 +68,9 @@ public final class SegmentSorter {
         return sorted;
     }
 
-    private static long[] gatherWords(ColumnVector column, SortKey key, InputRows rows) {
-        long[] words = Workspace.getInstance(rows.getCount()).keys;
+    private static long[] gatherWords(ColumnVector column, SortKey key, InputRows rows, ArrayLease lease) {
         long[] valid = rows.createValidBitmap();
-        OrderedKeys.gatherKeys(column, rows, words, valid);
+        long[] words = OrderedKeys.gatherKeys(column, rows, valid, lease);
         long nullWord = key.getNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
         KeyKernels.maskKeys(words, rows.getCount(), valid, key.getDescending() ? -1 : 0, nullWord, words);
         return words;

@@ -8,6 +8,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowSelection;
 
 /** Consecutive ranges of positions that start at 0: segment i is {@code [offsets[i], offsets[i + 1])}. */
@@ -39,6 +40,10 @@ public record Segments(int[] offsets, int count) {
 
     /** Divides the segments wherever a key differs between rows {@code rows[i - 1]} and {@code rows[i]}. */
     public Segments splitByKeys(List<ColumnVector> keys, int[] rows) {
+        return splitByKeys(keys, InputRows.createFromList(rows, getPositionCount()));
+    }
+
+    Segments splitByKeys(List<ColumnVector> keys, InputRows rows) {
         if (keys.isEmpty()) {
             return this;
         }
@@ -48,7 +53,7 @@ public record Segments(int[] offsets, int count) {
             Bitmaps.set(starts, offsets[segment]);
         }
         for (ColumnVector key : keys) {
-            markChanges(key, InputRows.createFromList(rows, positionCount), starts);
+            markChanges(key, rows, starts);
         }
         int[] splitOffsets = new int[new BitRanks(starts, positionCount + 1).countBefore(positionCount + 1)];
         int index = 0;
@@ -85,15 +90,16 @@ public record Segments(int[] offsets, int count) {
                     starts);
             return;
         }
-        Workspace workspace = Workspace.getInstance(count);
-        long[] valid = rows.createValidBitmap();
-        OrderedKeys.gatherKeys(key, rows, workspace.keys, valid);
-        long[] positions = rows.createValidBitmap();
-        long previousValid = 0;
-        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
-            long changes = KeyKernels.findChanges(workspace.keys, word << 6) & valid[word];
-            starts[word] |= (changes | valid[word] ^ (valid[word] << 1 | previousValid)) & positions[word];
-            previousValid = valid[word] >>> 63;
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] valid = rows.createValidBitmap();
+            long[] keys = OrderedKeys.gatherKeys(key, rows, valid, lease);
+            long[] positions = rows.createValidBitmap();
+            long previousValid = 0;
+            for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
+                long changes = KeyKernels.findChanges(keys, word << 6) & valid[word];
+                starts[word] |= (changes | valid[word] ^ (valid[word] << 1 | previousValid)) & positions[word];
+                previousValid = valid[word] >>> 63;
+            }
         }
     }
 }

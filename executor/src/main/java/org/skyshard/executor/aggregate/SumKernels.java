@@ -8,138 +8,128 @@ import static org.skyshard.executor.aggregate.ValueKernels.LONGS;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Vector loops that split doubles into the limbs of {@link ExactSums} without error. Adding 1.5 * 2^(e + 52) to a value
- * of magnitude at most 2^(e + 50) rounds it to a multiple of 2^e and leaves that multiple in the low bits; subtracting
- * the offset again gives the rounded value, and so the exact residual. Arrays need {@link Workspace#PADDING}.
+ * of magnitude at most 2^(e + 50) rounds it to a multiple of 2^e and leaves that multiple, the digit, in the low bits;
+ * subtracting the offset again gives the rounded value, and so the exact residual. Arrays need {@link ArrayLease#PADDING}.
  */
 final class SumKernels {
-    /** The number of limbs that {@link #sumRuns} computes. */
-    static final int RUN_LIMB_COUNT = 3;
-
-    private static final long[] LANE_INDEXES =
-            LongVector.zero(LONGS).addIndex(1).toArray();
-
     private SumKernels() {}
 
-    /** What is summed: a double, or one of the two doubles whose sum is the exact product of two. */
-    enum Term {
-        VALUE,
-        PRODUCT,
-        PRODUCT_ERROR
-    }
-
-    /**
-     * Sums a term over each run in registers. The terms must be multiples of 2^(exponent - 100).
-     *
-     * @param sums receives three sums for each run, of the weights 2^exponent, 2^(exponent - 50), 2^(exponent - 100)
-     */
-    static void sumRuns(Term term, double[] left, double[] right, int exponent, Grouping grouping, long[] sums) {
-        VectorMask<Double> withoutFactor = VectorMask.fromLong(DOUBLES, term == Term.VALUE ? -1 : 0);
-        DoubleVector roundedWeight = DoubleVector.broadcast(DOUBLES, term == Term.PRODUCT_ERROR ? -1 : 0);
-        DoubleVector highOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
-        DoubleVector middleOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent - LIMB_BITS));
-        DoubleVector lowOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent - 2 * LIMB_BITS));
-        DoubleVector one = DoubleVector.broadcast(DOUBLES, 1);
-        LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
-        int[] starts = grouping.getRunStarts();
-        int[] ends = grouping.getRunEnds();
-        for (int run = 0; run < grouping.getRunCount(); run++) {
-            LongVector high = LongVector.zero(LONGS);
-            LongVector middle = high;
-            LongVector low = high;
-            int end = ends[run];
-            for (int i = starts[run]; i < end; i += LANES) {
-                VectorMask<Double> inRun = laneIndexes.lt(end - i).cast(DOUBLES);
-                DoubleVector value = DoubleVector.fromArray(DOUBLES, left, i);
-                DoubleVector factor = DoubleVector.fromArray(DOUBLES, right, i).blend(one, withoutFactor);
-                value = DoubleVector.zero(DOUBLES)
-                        .blend(value.fma(factor, value.mul(factor).mul(roundedWeight)), inRun);
-                DoubleVector shifted = value.add(highOffset);
-                high = high.add(shifted.reinterpretAsLongs().sub(highOffset.reinterpretAsLongs()));
-                value = value.sub(shifted.sub(highOffset));
-                shifted = value.add(middleOffset);
-                middle = middle.add(shifted.reinterpretAsLongs().sub(middleOffset.reinterpretAsLongs()));
-                shifted = value.sub(shifted.sub(middleOffset)).add(lowOffset);
-                low = low.add(shifted.reinterpretAsLongs().sub(lowOffset.reinterpretAsLongs()));
-            }
-            sums[RUN_LIMB_COUNT * run] = high.reduceLanes(VectorOperators.ADD);
-            sums[RUN_LIMB_COUNT * run + 1] = middle.reduceLanes(VectorOperators.ADD);
-            sums[RUN_LIMB_COUNT * run + 2] = low.reduceLanes(VectorOperators.ADD);
-        }
-    }
-
-    /** As {@link #sumRuns} of values that are multiples of 2^(exponent - 50), as most REAL values are, with half the operations. */
-    static void sumShortValues(double[] values, int exponent, Grouping grouping, long[] sums) {
-        DoubleVector highOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
-        DoubleVector lowOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent - LIMB_BITS));
-        LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
-        int[] starts = grouping.getRunStarts();
-        int[] ends = grouping.getRunEnds();
-        for (int run = 0; run < grouping.getRunCount(); run++) {
-            LongVector high = LongVector.zero(LONGS);
-            LongVector low = high;
-            int end = ends[run];
-            for (int i = starts[run]; i < end; i += LANES) {
-                DoubleVector value = DoubleVector.zero(DOUBLES)
-                        .blend(
-                                DoubleVector.fromArray(DOUBLES, values, i),
-                                laneIndexes.lt(end - i).cast(DOUBLES));
-                DoubleVector shifted = value.add(highOffset);
-                high = high.add(shifted.reinterpretAsLongs().sub(highOffset.reinterpretAsLongs()));
-                shifted = value.sub(shifted.sub(highOffset)).add(lowOffset);
-                low = low.add(shifted.reinterpretAsLongs().sub(lowOffset.reinterpretAsLongs()));
-            }
-            sums[RUN_LIMB_COUNT * run] = high.reduceLanes(VectorOperators.ADD);
-            sums[RUN_LIMB_COUNT * run + 1] = low.reduceLanes(VectorOperators.ADD);
-        }
-    }
-
-    /** Writes the rounded products, or their rounding errors. */
-    static void multiplyValues(Term term, double[] left, double[] right, int count, double[] output) {
-        double roundedWeight = term == Term.PRODUCT_ERROR ? -1 : 0;
+    /** Writes the rounded products of the factors, or their rounding errors. The output may be a factor. */
+    static void multiplyValues(double[] left, double[] right, int count, boolean errors, double[] output) {
         for (int i = 0; i < count; i += LANES) {
             DoubleVector value = DoubleVector.fromArray(DOUBLES, left, i);
             DoubleVector factor = DoubleVector.fromArray(DOUBLES, right, i);
-            value.fma(factor, value.mul(factor).mul(roundedWeight)).intoArray(output, i);
+            if (errors) {
+                value.fma(factor, value.mul(factor).neg()).intoArray(output, i);
+            } else {
+                value.mul(factor).intoArray(output, i);
+            }
         }
     }
 
     /**
-     * Splits each value into an integer multiple of 2^exponent and a residual, and returns the greatest magnitude of a
-     * residual, truncated to its high 32 bits. That keeps its exponent, because no residual is subnormal.
+     * Converts {@code count} multiples of 2^exponent, from {@code start} on, to digits.
      *
-     * @param digits receives the integers
+     * @param digits receives the digits or, if {@code cumulative}, their running sums in each lane, from index {@link ValueKernels#LANES} on and after as many zeros. See {@link #sumRange}.
      */
-    static double splitValues(double[] values, int count, int exponent, double[] residuals, long[] digits) {
+    static void convertValues(double[] values, int start, int count, int exponent, boolean cumulative, long[] digits) {
         DoubleVector offset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
+        LongVector sums = LongVector.zero(LONGS);
+        sums.intoArray(digits, 0);
+        for (int i = 0; i < count; i += LANES) {
+            LongVector digit = DoubleVector.fromArray(DOUBLES, values, start + i)
+                    .add(offset)
+                    .reinterpretAsLongs()
+                    .sub(offset.reinterpretAsLongs());
+            if (cumulative) {
+                sums = sums.add(digit);
+                sums.intoArray(digits, i + LANES);
+            } else {
+                digit.intoArray(digits, i);
+            }
+        }
+    }
+
+    /**
+     * As {@link #convertValues}, into two digits of the weights 2^exponent and 2^(exponent - 50). Returns true if a value has further bits, which it tests only if {@code mayBeInexact}.
+     */
+    static boolean splitValues(
+            double[] values,
+            int start,
+            int count,
+            int exponent,
+            boolean cumulative,
+            boolean mayBeInexact,
+            long[] highDigits,
+            long[] lowDigits) {
+        DoubleVector highOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
+        DoubleVector lowOffset = DoubleVector.broadcast(DOUBLES, getOffset(exponent - LIMB_BITS));
+        LongVector highSums = LongVector.zero(LONGS);
+        LongVector lowSums = highSums;
+        LongVector residualBits = highSums;
+        highSums.intoArray(highDigits, 0);
+        lowSums.intoArray(lowDigits, 0);
+        for (int i = 0; i < count; i += LANES) {
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, start + i);
+            DoubleVector shifted = value.add(highOffset);
+            LongVector high = shifted.reinterpretAsLongs().sub(highOffset.reinterpretAsLongs());
+            value = value.sub(shifted.sub(highOffset));
+            shifted = value.add(lowOffset);
+            LongVector low = shifted.reinterpretAsLongs().sub(lowOffset.reinterpretAsLongs());
+            if (cumulative) {
+                highSums = highSums.add(high);
+                lowSums = lowSums.add(low);
+                highSums.intoArray(highDigits, i + LANES);
+                lowSums.intoArray(lowDigits, i + LANES);
+            } else {
+                high.intoArray(highDigits, i);
+                low.intoArray(lowDigits, i);
+            }
+            if (mayBeInexact) {
+                residualBits = residualBits.or(value.sub(shifted.sub(lowOffset)).reinterpretAsLongs());
+            }
+        }
+        return (residualBits.reduceLanes(VectorOperators.OR) & Long.MAX_VALUE) != 0;
+    }
+
+    /**
+     * Writes the bits that {@link #splitValues} leaves, and returns their greatest magnitude, truncated to its high 32 bits. That keeps its exponent, because no residual is subnormal.
+     */
+    static double computeResiduals(double[] values, int start, int count, int exponent, double[] residuals) {
+        double highOffset = getOffset(exponent);
+        double lowOffset = getOffset(exponent - LIMB_BITS);
         IntVector maximum = IntVector.zero(ValueKernels.INTS);
         for (int i = 0; i < count; i += LANES) {
-            DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, i);
-            DoubleVector shifted = vector.add(offset);
-            DoubleVector residual = vector.sub(shifted.sub(offset));
-            shifted.reinterpretAsLongs().sub(offset.reinterpretAsLongs()).intoArray(digits, i);
-            residual.intoArray(residuals, i);
-            maximum = maximum.max(residual.reinterpretAsLongs()
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, start + i);
+            value = value.sub(value.add(highOffset).sub(highOffset));
+            value = value.sub(value.add(lowOffset).sub(lowOffset));
+            value.intoArray(residuals, i);
+            maximum = maximum.max(value.reinterpretAsLongs()
                     .and(Long.MAX_VALUE & ~ValueKernels.LOW_WORD)
                     .reinterpretAsInts());
         }
         return Double.longBitsToDouble((long) maximum.reduceLanes(VectorOperators.MAX) << 32);
     }
 
+    /** Returns the sum of the digits [start, end), given their running sums. The cost does not depend on the length. */
+    static long sumRange(long[] runningSums, int start, int end) {
+        return LongVector.fromArray(LONGS, runningSums, end)
+                .sub(LongVector.fromArray(LONGS, runningSums, start))
+                .reduceLanes(VectorOperators.ADD);
+    }
+
     /** Returns 64 bits, of which bit i is set if digit {@code start + i} is not zero. */
     static long findNonzeroDigits(long[] digits, int start) {
-        long bits = 0;
+        long zeros = 0;
         for (int i = 0; i < Long.SIZE; i += LANES) {
-            bits |= LongVector.fromArray(LONGS, digits, start + i)
-                            .compare(VectorOperators.NE, 0)
-                            .toLong()
-                    << i;
+            zeros |= LongVector.fromArray(LONGS, digits, start + i).eq(0).toLong() << i;
         }
-        return bits;
+        return ~zeros;
     }
 
     private static double getOffset(int exponent) {

@@ -8,86 +8,113 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
- * Vector loops that load numbers into arrays indexed by position. Outputs need {@link Workspace#PADDING}. All kernels
+ * Vector loops that load numbers into arrays indexed by position. Arrays need {@link ArrayLease#PADDING}. All kernels
  * of this package are exact, so no result depends on the vector width.
  */
 final class ValueKernels {
     static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     static final long LOW_WORD = 0xFFFFFFFFL;
+
+    /** The lane counts of 64-bit and of 32-bit elements. */
     static final int LANES = LONGS.length();
+
+    static final int NARROW_LANES = INTS.length();
+
     /** The magnitude, in bits, up to which {@link #convertIntegers} is exact. */
     static final int CONVERTED_BIT_COUNT = 51;
 
     /** Without AVX-512, reducing long lanes to their maximum has no instruction, and allocates the vector. */
     static final boolean HAS_LONG_MAXIMUM = LONGS.vectorBitSize() >= 512;
 
-    private static final VectorSpecies<Float> FLOATS =
+    private static final VectorSpecies<Float> HALF_FLOATS =
             VectorSpecies.of(float.class, VectorShape.forBitSize(LANES * Float.SIZE));
     private static final double INTEGER_OFFSET = 0x1.8p52;
 
     private ValueKernels() {}
 
     /**
-     * Bounds of the magnitudes of some values, within 2^-19: an upper one, which is zero if all values are, and a lower one
-     * for those that are not zero, which is infinite if all are. The kernels compare only the high 32 bits of a double,
-     * which takes one instruction on every processor.
+     * Bounds of the magnitudes of some values, within 2^-19: an upper one, which is zero if all values are, and a lower
+     * one for those that are not zero, which is infinite if all are.
      */
     record Magnitudes(double maximum, double minimum) {
-        static Magnitudes createFromHighWords(int maximum, int minimum) {
-            return new Magnitudes(
-                    Double.longBitsToDouble((long) maximum << 32),
-                    minimum == Integer.MAX_VALUE
-                            ? Double.POSITIVE_INFINITY
-                            : Double.longBitsToDouble(((long) minimum << 32) + 1));
-        }
-
-        Magnitudes combineWith(Magnitudes other) {
-            return new Magnitudes(Math.max(maximum, other.maximum), Math.min(minimum, other.minimum));
-        }
+        static final Magnitudes ZEROS = new Magnitudes(0, Double.POSITIVE_INFINITY);
     }
 
     /**
-     * Copies the blocks of 64 values that start in [first, end). Clears the bit in {@code valid} of each NaN, and writes
-     * zero at the positions that are not in {@code valid}. The output may be the input.
+     * Copies the values, clears the bit in {@code valid} of each NaN, and writes zero at the positions that are not in
+     * {@code valid}. The output may be the input. Only the high 32 bits of magnitudes are compared, which takes one
+     * instruction on every processor.
      */
-    static Magnitudes maskDoubles(double[] values, int first, int end, long[] valid, double[] output) {
-        IntVector maximum = IntVector.zero(INTS);
-        IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-        for (int start = first; start < end; start += Long.SIZE) {
+    static Magnitudes maskValues(double[] values, int count, long[] valid, double[] output) {
+        IntVector maxima = IntVector.zero(INTS);
+        IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+        for (int start = 0; start < count; start += Long.SIZE) {
             long bits = valid[start >>> 6];
             long numbers = 0;
             for (int i = 0; i < Long.SIZE; i += LANES) {
-                DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, start + i);
-                VectorMask<Double> mask = vector.eq(vector).and(VectorMask.fromLong(DOUBLES, bits >>> i));
-                numbers |= mask.toLong() << i;
-                vector = DoubleVector.zero(DOUBLES).blend(vector, mask);
+                DoubleVector vector =
+                        LaneMasks.nullifyLanes(DoubleVector.fromArray(DOUBLES, values, start + i), bits >>> i);
+                VectorMask<Double> isNumber = vector.eq(vector);
+                numbers |= isNumber.toLong() << i;
+                vector = DoubleVector.zero(DOUBLES).blend(vector, isNumber);
                 vector.intoArray(output, start + i);
                 LongVector magnitude = vector.reinterpretAsLongs().and(Long.MAX_VALUE);
-                maximum = maximum.max(magnitude.add(LOW_WORD).reinterpretAsInts());
-                // The subtraction turns zero into the greatest value, which the minimum ignores.
-                minimum = minimum.min(magnitude.sub(1).and(Long.MAX_VALUE).reinterpretAsInts());
+                maxima = maxima.max(magnitude.reinterpretAsInts());
+                // The addition turns zero into the greatest value, and keeps the order of the others.
+                minima = minima.min(magnitude.add(Long.MAX_VALUE).reinterpretAsInts());
             }
             valid[start >>> 6] = numbers;
         }
         IntVector highWords = LongVector.broadcast(LONGS, ~LOW_WORD).reinterpretAsInts();
-        return Magnitudes.createFromHighWords(
-                maximum.and(highWords).reduceLanes(VectorOperators.MAX),
-                minimum.blend(Integer.MAX_VALUE, highWords.eq(0)).reduceLanes(VectorOperators.MIN));
+        long maximum = maxima.and(highWords).reduceLanes(VectorOperators.MAX);
+        long minimum = minima.blend(Integer.MAX_VALUE, highWords.eq(0)).reduceLanes(VectorOperators.MIN);
+        return minimum == Integer.MAX_VALUE
+                ? Magnitudes.ZEROS
+                : new Magnitudes(
+                        Double.longBitsToDouble(
+                                Math.min(maximum + 1 << 32, Double.doubleToRawLongBits(Double.POSITIVE_INFINITY))),
+                        Double.longBitsToDouble((minimum << 32) - Long.MAX_VALUE));
     }
 
-    /** Converts the first {@code count} values; the input needs no padding. */
-    static void widenFloats(float[] values, int count, double[] output) {
-        int i = 0;
-        for (; i + LANES <= count; i += LANES) {
-            ((DoubleVector) FloatVector.fromArray(FLOATS, values, i).convertShape(VectorOperators.F2D, DOUBLES, 0))
-                    .intoArray(output, i);
+    /** As {@link #maskValues(double[], int, long[], double[])}. */
+    static Magnitudes maskValues(float[] values, int count, long[] valid, float[] output) {
+        IntVector maxima = IntVector.zero(INTS);
+        IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = valid[start >>> 6];
+            long numbers = 0;
+            for (int i = 0; i < Long.SIZE; i += NARROW_LANES) {
+                FloatVector vector =
+                        LaneMasks.nullifyLanes(FloatVector.fromArray(FLOATS, values, start + i), bits >>> i);
+                VectorMask<Float> isNumber = vector.eq(vector);
+                numbers |= isNumber.toLong() << i;
+                vector = FloatVector.zero(FLOATS).blend(vector, isNumber);
+                vector.intoArray(output, start + i);
+                IntVector magnitude = vector.reinterpretAsInts().and(Integer.MAX_VALUE);
+                maxima = maxima.max(magnitude);
+                minima = minima.min(magnitude.add(Integer.MAX_VALUE));
+            }
+            valid[start >>> 6] = numbers;
         }
-        for (; i < count; i++) {
-            output[i] = values[i];
+        int maximum = maxima.reduceLanes(VectorOperators.MAX);
+        int minimum = minima.reduceLanes(VectorOperators.MIN) - Integer.MAX_VALUE;
+        return maximum == 0
+                ? Magnitudes.ZEROS
+                : new Magnitudes(Float.intBitsToFloat(maximum), Float.intBitsToFloat(minimum));
+    }
+
+    /** Converts {@code count} values from {@code offset} on, to the start of the output. */
+    static void widenFloats(float[] values, int offset, int count, double[] output) {
+        for (int i = 0; i < count; i += LANES) {
+            ((DoubleVector) FloatVector.fromArray(HALF_FLOATS, values, offset + i)
+                            .convertShape(VectorOperators.F2D, DOUBLES, 0))
+                    .intoArray(output, i);
         }
     }
 
@@ -97,19 +124,14 @@ final class ValueKernels {
      */
     static int convertIntegers(long[] integers, int count, long[] valid, double[] output) {
         LongVector usedBits = LongVector.zero(LONGS);
-        for (int start = 0; start < count; start += Long.SIZE) {
-            long bits = valid[start >>> 6];
-            for (int i = 0; i < Long.SIZE; i += LANES) {
-                LongVector vector = LongVector.zero(LONGS)
-                        .blend(
-                                LongVector.fromArray(LONGS, integers, start + i),
-                                VectorMask.fromLong(LONGS, bits >>> i));
-                usedBits = usedBits.or(vector.blend(vector.neg(), vector.lt(0)));
-                vector.add(Double.doubleToRawLongBits(INTEGER_OFFSET))
-                        .reinterpretAsDoubles()
-                        .sub(INTEGER_OFFSET)
-                        .intoArray(output, start + i);
-            }
+        for (int i = 0; i < count; i += LANES) {
+            LongVector vector =
+                    LaneMasks.replaceLanes(LongVector.fromArray(LONGS, integers, i), valid[i >>> 6] >>> i, 0);
+            usedBits = usedBits.or(vector.blend(vector.neg(), vector.lt(0)));
+            vector.add(Double.doubleToRawLongBits(INTEGER_OFFSET))
+                    .reinterpretAsDoubles()
+                    .sub(INTEGER_OFFSET)
+                    .intoArray(output, i);
         }
         return Long.SIZE - Long.numberOfLeadingZeros(usedBits.reduceLanes(VectorOperators.OR));
     }

@@ -2,15 +2,15 @@ package org.skyshard.executor.aggregate;
 
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_BITS;
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_MASK;
-import static org.skyshard.executor.aggregate.ValueKernels.LANES;
 
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * An immutable column of exact binary numbers, for finalizing many groups at once. Digit k is an array over the rows,
- * has the weight 2^(exponent + 50 k), and lies in [-2^49, 2^49). Arithmetic runs across the rows in vector lanes.
+ * has the weight 2^(exponent + 50 k), and lies in [-2^49, 2^49). Arithmetic runs across the rows in vector lanes. A number is valid until its lease is closed.
  */
 final class WideNumbers {
     /** Within these binary exponents, quotients and their ratios are normal doubles. */
@@ -21,10 +21,12 @@ final class WideNumbers {
     private final long[][] digits;
     private final int exponent;
     private final int count;
+    private final ArrayLease lease;
 
     /** Normalizes {@code limbs} in place; the last of them must be zero, to receive the carry. */
-    private WideNumbers(long[][] limbs, int limbExponent, int count) {
-        long[] carries = new long[count + LANES];
+    private WideNumbers(long[][] limbs, int limbExponent, int count, ArrayLease lease) {
+        this.lease = lease;
+        long[] carries = lease.takeZeroLongs(count);
         int start = 0;
         int end = 0;
         for (int index = 0; index < limbs.length; index++) {
@@ -39,8 +41,8 @@ final class WideNumbers {
     }
 
     /** Returns the numbers whose row i has the limbs {@code limbs[k][groups[i]]}, of magnitude at most 2^62. */
-    static WideNumbers gatherLimbs(long[][] limbs, int exponent, int[] groups, int count) {
-        long[][] gathered = allocateLimbs(limbs.length + 1, count);
+    static WideNumbers gatherLimbs(long[][] limbs, int exponent, int[] groups, int count, ArrayLease lease) {
+        long[][] gathered = takeLimbs(limbs.length + 1, count, lease);
         for (int index = 0; index < limbs.length; index++) {
             long[] source = limbs[index];
             long[] target = gathered[index];
@@ -48,11 +50,13 @@ final class WideNumbers {
                 target[i] = source[groups[i]];
             }
         }
-        return new WideNumbers(gathered, exponent, count);
+        return new WideNumbers(gathered, exponent, count, lease);
     }
 
-    static WideNumbers createFromIntegers(long[] values, int count) {
-        return new WideNumbers(new long[][] {Arrays.copyOf(values, count + LANES), new long[count + LANES]}, 0, count);
+    static WideNumbers createFromIntegers(long[] values, int count, ArrayLease lease) {
+        long[][] limbs = takeLimbs(2, count, lease);
+        System.arraycopy(values, 0, limbs[0], 0, count);
+        return new WideNumbers(limbs, 0, count, lease);
     }
 
     /** Returns {@code first * second - third * fourth}. The products' exponents must be congruent modulo 50. */
@@ -65,21 +69,21 @@ final class WideNumbers {
         int limbCount = Math.max(
                 leftOffset + first.digits.length + second.digits.length,
                 rightOffset + third.digits.length + fourth.digits.length);
-        long[][] limbs = allocateLimbs(limbCount + 1, first.count);
+        long[][] limbs = takeLimbs(limbCount + 1, first.count, first.lease);
         first.addProduct(second, 1, limbs, leftOffset);
         third.addProduct(fourth, -1, limbs, rightOffset);
-        return new WideNumbers(limbs, exponent, first.count);
+        return new WideNumbers(limbs, exponent, first.count, first.lease);
     }
 
     WideNumbers multiplyBy(WideNumbers other) {
-        long[][] limbs = allocateLimbs(digits.length + other.digits.length + 1, count);
+        long[][] limbs = takeLimbs(digits.length + other.digits.length + 1, count, lease);
         addProduct(other, 1, limbs, 0);
-        return new WideNumbers(limbs, exponent + other.exponent, count);
+        return new WideNumbers(limbs, exponent + other.exponent, count, lease);
     }
 
     Quotients roundValues() {
-        long[] ones = new long[count];
-        Arrays.fill(ones, 1);
+        long[] ones = lease.takeLongs(count);
+        Arrays.fill(ones, 0, count, 1);
         return divideBy(ones, null);
     }
 
@@ -89,13 +93,14 @@ final class WideNumbers {
                 && exponent + LIMB_BITS * digits.length <= MAXIMUM_BOUNDED_EXPONENT;
         Quotients quotients = new Quotients(count, bounded);
         double[] values = quotients.getValues();
-        double[] divisors = new double[count + LANES];
+        double[] divisors = lease.takeDoubles(count);
         for (int row = 0; row < count; row++) {
             double divisor = (double) firstDivisors[row] * (double) (secondDivisors == null ? 1 : secondDivisors[row]);
             divisors[row] = divisor;
         }
         if (bounded) {
-            double[] low = new double[count + LANES];
+            double[] low = lease.takeDoubles(count);
+            Arrays.fill(low, 0, count, 0);
             for (int index = digits.length - 1; index >= 0; index--) {
                 DigitKernels.appendDigit(digits[index], values, low, count);
             }
@@ -185,10 +190,10 @@ final class WideNumbers {
         }
     }
 
-    private static long[][] allocateLimbs(int limbCount, int count) {
+    private static long[][] takeLimbs(int limbCount, int count, ArrayLease lease) {
         long[][] limbs = new long[limbCount][];
         for (int index = 0; index < limbCount; index++) {
-            limbs[index] = new long[count + LANES];
+            limbs[index] = lease.takeZeroLongs(count);
         }
         return limbs;
     }

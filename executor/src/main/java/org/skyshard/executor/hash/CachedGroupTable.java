@@ -1,23 +1,28 @@
 package org.skyshard.executor.hash;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.Selection;
 
 /** A {@link GroupTable} for input that repeats its keys, with a {@link DenseGroupCache} when the keys allow one. */
 public final class CachedGroupTable {
     private static final int MINIMUM_CACHED_ROW_COUNT = 16;
+
     /** The cost of creating a cache, beyond that for each group, in rows that it would have to serve. */
     private static final int CACHE_CREATION_ROW_COUNT = 1024;
+
+    /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
+    private static final double MINIMUM_DENSE_FRACTION = 0.3;
 
     private final GroupTable table;
     private final int keyCount;
     private @Nullable DenseGroupCache denseCache;
-    private int[] missedPositions = new int[0];
     private long uncachedRowCount;
     private int groupCountAtCacheCreation;
     private int cacheBackoff;
@@ -27,24 +32,43 @@ public final class CachedGroupTable {
         keyCount = keyTypes.size();
     }
 
-    /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. Rows are ascending. */
+    /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
     public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
         DenseGroupCache cache = denseCache;
         if (cache == null || count < MINIMUM_CACHED_ROW_COUNT) {
             table.insertRows(keys, rows, count, groupIds);
             uncachedRowCount += count;
-        } else if (cache.findRows(keys, rows, count, groupIds)) {
-            insertMisses(cache, keys, rows, count, groupIds);
+        } else {
+            try (ArrayLease lease = new ArrayLease()) {
+                int[] cells = cache.computeCells(keys, rows, count, lease);
+                int[] misses = lease.takeInts(count);
+                int missCount = cache.findGroups(cells, count, groupIds, misses);
+                insertMisses(cache, keys, rows, cells, misses, missCount, groupIds);
+            }
         }
-        // The rows that a better cache might have served pay for the attempt to create one.
-        if (uncachedRowCount > (long) (table.getGroupCount() + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
-            replaceDenseCache();
-        }
+        reviewCache();
     }
 
-    /** As {@link #insertRows}, for rows in any order. */
-    public void insertUnorderedRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-        table.insertRows(keys, rows, count, groupIds);
+    /** As {@link #insertRows}, for the selected ones of {@code rowCount} rows. */
+    public void insertSelection(List<ColumnVector> keys, Selection selection, int rowCount, int[] groupIds) {
+        DenseGroupCache cache = denseCache;
+        int count = selection.getCount();
+        if (cache == null || count < Math.max(MINIMUM_CACHED_ROW_COUNT, MINIMUM_DENSE_FRACTION * rowCount)) {
+            insertRows(keys, selection.getRows(), count, groupIds);
+            return;
+        }
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] cells = cache.computeCells(keys, rowCount, lease);
+            if (count < rowCount) {
+                CompressKernels.compressValues(cells, selection, rowCount, cells);
+            }
+            int[] misses = lease.takeInts(count);
+            int missCount = cache.findGroups(cells, count, groupIds, misses);
+            if (missCount > 0) {
+                insertMisses(cache, keys, selection.getRows(), cells, misses, missCount, groupIds);
+            }
+        }
+        reviewCache();
     }
 
     public int getGroupCount() {
@@ -60,40 +84,55 @@ public final class CachedGroupTable {
         return table.getRetainedBytes() + (denseCache == null ? 0 : denseCache.getRetainedBytes());
     }
 
-    private void insertMisses(DenseGroupCache cache, List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-        if (missedPositions.length < count) {
-            missedPositions = new int[count + count / 4];
-        }
-        int missCount = 0;
-        for (int i = 0; i < count; i++) {
-            missedPositions[missCount] = i;
-            missCount += groupIds[i] >>> 31;
-        }
-        int[] missedRows = new int[missCount];
-        Arrays.setAll(missedRows, miss -> rows[missedPositions[miss]]);
-        int[] missedIds = new int[missCount];
-        table.insertRows(keys, missedRows, missCount, missedIds);
-        for (int miss = 0; miss < missCount; miss++) {
-            groupIds[missedPositions[miss]] = missedIds[miss];
-            if (!cache.storeGroup(missedPositions[miss], missedRows[miss], missedIds[miss])) {
-                uncachedRowCount++;
+    /** Passes to the table the first row of each empty cell, and every row that is outside the cache's ranges. */
+    private void insertMisses(
+            DenseGroupCache cache,
+            List<ColumnVector> keys,
+            int[] rows,
+            int[] cells,
+            int[] misses,
+            int missCount,
+            int[] groupIds) {
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] insertedRows = lease.takeInts(missCount);
+            int insertedCount = 0;
+            for (int miss = 0; miss < missCount; miss++) {
+                int position = misses[miss];
+                int index = cache.reserveCell(cells[position], insertedCount);
+                if (index == insertedCount) {
+                    insertedRows[insertedCount++] = rows[position];
+                }
+                groupIds[position] = index;
+            }
+            int[] insertedIds = lease.takeInts(insertedCount);
+            table.insertRows(keys, insertedRows, insertedCount, insertedIds);
+            for (int miss = 0; miss < missCount; miss++) {
+                int position = misses[miss];
+                groupIds[position] = insertedIds[groupIds[position]];
+                if (!cache.storeGroup(cells[position], groupIds[position])) {
+                    uncachedRowCount++;
+                }
             }
         }
     }
 
-    private void replaceDenseCache() {
+    /** The rows that a better cache might have served pay for the attempt to create one. */
+    private void reviewCache() {
         int groupCount = table.getGroupCount();
+        if (uncachedRowCount <= (long) (groupCount + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
+            return;
+        }
         int[] groups = IntStream.range(0, groupCount).toArray();
         List<ColumnVector> groupKeys = new ArrayList<>();
         for (int key = 0; key < keyCount; key++) {
             groupKeys.add(getKeyColumn(key, groups, groupCount));
         }
-        DenseGroupCache cache = DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners());
         // A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
-        boolean useful = cache != null && groupCount > groupCountAtCacheCreation;
-        cacheBackoff = useful ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
-        denseCache = useful ? cache : null;
-        groupCountAtCacheCreation = useful ? groupCount : 0;
+        denseCache = groupCount > groupCountAtCacheCreation
+                ? DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners())
+                : null;
+        cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
+        groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
         uncachedRowCount = 0;
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.hash;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
-import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Caches the group IDs of a table whose keys are small integers, whatever their type: bin numbers, detectors, interned
@@ -28,31 +29,26 @@ final class DenseGroupCache {
     private static final int MINIMUM_CELL_LIMIT = 1 << 12;
     private static final int MAXIMUM_DICTIONARY_SIZE = 256;
     private static final long MAXIMUM_MAGNITUDE = 1L << 50;
-    /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
-    private static final double MINIMUM_DENSE_FRACTION = 0.3;
 
     private final BytesInterner[] interners;
     private final DenseKernels.Dimension[] dimensions;
     /** The group of cell i is at index i + 1; index 0 serves the rows that are out of range. */
     private final int[] cellGroups;
 
-    private final ColumnVector[] gatheredKeys;
     private final BytesDictionary[] translatedDictionaries;
     private final int[][] codeTerms;
-    private int[] cells = new int[0];
-    private boolean cellsAreByRow;
 
     private DenseGroupCache(BytesInterner[] interners, DenseKernels.Dimension[] dimensions, int cellCount) {
         this.interners = interners;
         this.dimensions = dimensions;
         cellGroups = new int[cellCount + 1];
         Arrays.fill(cellGroups, GroupTable.ABSENT);
-        gatheredKeys = new ColumnVector[dimensions.length];
+
         translatedDictionaries = new BytesDictionary[dimensions.length];
         codeTerms = new int[dimensions.length][];
     }
 
-    /** Returns an empty cache whose ranges enclose the given keys of all groups, or null if it would be too sparse. */
+    /** Returns a cache of all groups, given their keys, or null if it would be too sparse. */
     static @Nullable DenseGroupCache createCache(
             List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners) {
         if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
@@ -90,38 +86,51 @@ final class DenseGroupCache {
             dimensions[key] = new DenseKernels.Dimension(minimum - margin, (int) size, (int) cellCount);
             cellCount *= size + 1;
         }
-        return new DenseGroupCache(interners, dimensions, (int) cellCount);
+        DenseGroupCache cache = new DenseGroupCache(interners, dimensions, (int) cellCount);
+        cache.storeAllGroups(groupKeys, groupCount);
+        return cache;
     }
 
-    /** Sets the group ID of each of the ascending rows, or {@link GroupTable#ABSENT}, and returns true if there is any such miss. */
-    boolean findRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-        int lastRow = rows[count - 1];
-        cellsAreByRow = count >= MINIMUM_DENSE_FRACTION * lastRow;
-        int cellCount = cellsAreByRow ? lastRow + 1 : count;
-        if (cells.length < cellCount + DenseKernels.getPadding()) {
-            cells = new int[cellCount + cellCount / 4 + DenseKernels.getPadding()];
-        }
-        Arrays.fill(cells, 0, cellCount, 1);
+    /** Returns the cell of each of the first {@code count} rows, which is not positive outside the ranges. */
+    int[] computeCells(List<ColumnVector> keys, int count, ArrayLease lease) {
+        int[] cells = lease.takeInts(count);
+        Arrays.fill(cells, 0, count, 1);
         for (int key = 0; key < dimensions.length; key++) {
-            if (!cellsAreByRow) {
-                gatheredKeys[key] = Vectors.gather(keys.get(key), rows, 0, count, gatheredKeys[key]);
-            }
-            addKey(key, cellsAreByRow ? keys.get(key) : gatheredKeys[key], cellCount);
+            addKey(key, keys.get(key), count, cells);
         }
-
-        DenseKernels.zeroNegatives(cells, cellCount);
-        Prefetch.loadArray(cellGroups, count);
-        if (cellsAreByRow && cellCount > count) {
-            loadGroups(cellGroups, cells, rows, count, groupIds);
-        } else {
-            loadGroups(cellGroups, cells, count, groupIds);
-        }
-        return DenseKernels.hasNegative(groupIds, count);
+        return cells;
     }
 
-    /** Caches the group of a miss of the last {@link #findRows}. Returns false if its key is outside the ranges. */
-    boolean storeGroup(int position, int row, int group) {
-        int cell = cells[cellsAreByRow ? row : position];
+    /** As the other overload, for the listed rows. */
+    int[] computeCells(List<ColumnVector> keys, int[] rows, int count, ArrayLease lease) {
+        List<ColumnVector> gatheredKeys = new ArrayList<>(keys.size());
+        for (ColumnVector key : keys) {
+            gatheredKeys.add(lease.gatherColumn(key, rows, count));
+        }
+        return computeCells(gatheredKeys, count, lease);
+    }
+
+    /** Looks up the cells, which it makes zero outside the ranges. Lists the positions that miss, and returns their count. */
+    int findGroups(int[] cells, int count, int[] groupIds, int[] misses) {
+        DenseKernels.zeroNegatives(cells, count);
+        Prefetch.loadArray(cellGroups, count);
+        loadGroups(cellGroups, cells, count, groupIds);
+        return DenseKernels.listNegatives(groupIds, count, misses);
+    }
+
+    /**
+     * Marks a cell that missed with {@code index}, until {@link #storeGroup}. Returns the cell's earlier mark if it has one, and otherwise {@code index}.
+     */
+    int reserveCell(int cell, int index) {
+        if (cellGroups[cell] != GroupTable.ABSENT) {
+            return cellGroups[cell];
+        }
+        storeGroup(cell, index);
+        return index;
+    }
+
+    /** Returns false if the cell is outside the ranges. */
+    boolean storeGroup(int cell, int group) {
         if (cell > 0) {
             cellGroups[cell] = group;
         }
@@ -132,9 +141,12 @@ final class DenseGroupCache {
         return 4L * cellGroups.length;
     }
 
-    private static void loadGroups(int[] cellGroups, int[] cells, int[] rows, int count, int[] groupIds) {
-        for (int i = 0; i < count; i++) {
-            groupIds[i] = cellGroups[cells[rows[i]]];
+    private void storeAllGroups(List<ColumnVector> groupKeys, int groupCount) {
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] cells = computeCells(groupKeys, groupCount, lease);
+            for (int group = 0; group < groupCount; group++) {
+                storeGroup(cells[group], group);
+            }
         }
     }
 
@@ -144,16 +156,16 @@ final class DenseGroupCache {
         }
     }
 
-    private void addKey(int key, ColumnVector column, int count) {
+    private void addKey(int key, ColumnVector column, int count, int[] cells) {
         DenseKernels.Dimension dimension = dimensions[key];
         switch (column) {
             case IntColumn(int[] values, long[] nulls) -> {
                 DenseKernels.addIntegers(values, count, dimension, cells);
-                removeNullTerms(column, nulls, count, dimension);
+                removeNullTerms(column, nulls, count, dimension, cells);
             }
             case LongColumn(long[] values, long[] nulls) -> {
                 DenseKernels.addLongs(values, count, dimension, cells);
-                removeNullTerms(column, nulls, count, dimension);
+                removeNullTerms(column, nulls, count, dimension, cells);
             }
             case DoubleColumn(double[] values) -> DenseKernels.addDoubles(values, count, dimension, cells);
             case BooleanColumn(long[] values, long[] nulls) -> {
@@ -161,7 +173,7 @@ final class DenseGroupCache {
                 for (int i = 0; i < count; i++) {
                     cells[i] += terms[(int) (values[i >>> 6] >>> i) & 1];
                 }
-                removeNullTerms(column, nulls, count, dimension);
+                removeNullTerms(column, nulls, count, dimension, cells);
             }
             case BytesColumn(int[] codes, BytesDictionary dictionary)
             when dictionary.size() <= MAXIMUM_DICTIONARY_SIZE ->
@@ -176,7 +188,7 @@ final class DenseGroupCache {
 
     /** Subtracts the terms that the kernels computed from the arbitrary values of NULL rows. */
     private void removeNullTerms(
-            ColumnVector column, long @Nullable [] nulls, int count, DenseKernels.Dimension dimension) {
+            ColumnVector column, long @Nullable [] nulls, int count, DenseKernels.Dimension dimension, int[] cells) {
         for (int word = 0; nulls != null && word < Bitmaps.getWordCount(count); word++) {
             for (long bits = nulls[word]; bits != 0; bits &= bits - 1) {
                 int i = (word << 6) + Long.numberOfTrailingZeros(bits);
@@ -190,7 +202,7 @@ final class DenseGroupCache {
     /** A string that is interned later stays out of range until the cache is replaced. */
     private int[] translateCodes(int key, BytesDictionary dictionary) {
         if (translatedDictionaries[key] != dictionary) {
-            int[] terms = new int[dictionary.size() + 1 + DenseKernels.getPadding()];
+            int[] terms = new int[dictionary.size() + 1 + ArrayLease.PADDING];
             for (int code = 0; code < dictionary.size(); code++) {
                 int id = interners[key].findId(dictionary, code);
                 terms[code + 1] = id < 0 ? DenseKernels.OUT_OF_RANGE : dimensions[key].computeTerm(id);

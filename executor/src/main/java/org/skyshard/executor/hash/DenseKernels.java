@@ -1,11 +1,10 @@
 package org.skyshard.executor.hash;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -19,8 +18,13 @@ final class DenseKernels {
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Integer> NARROW_INTS =
-            VectorSpecies.of(int.class, VectorShape.forBitSize(LONGS.length() * Integer.SIZE));
+    private static final int[] DEINTERLEAVING_INDEXES = IntStream.range(0, INTS.length())
+            .map(lane -> 2 * (lane % LONGS.length()) + lane / LONGS.length())
+            .toArray();
+
+    /** Exceeds the size of every dimension. */
+    private static final long OFFSET_MASK = (1 << 30) - 1;
+
     private static final double INTEGER_OFFSET = 0x1.8p52;
 
     private DenseKernels() {}
@@ -50,10 +54,13 @@ final class DenseKernels {
 
     static void addLongs(long[] values, int count, Dimension dimension, int[] cells) {
         int i = 0;
-        for (; i + LONGS.length() <= count; i += LONGS.length()) {
-            LongVector offset = LongVector.fromArray(LONGS, values, i).sub(dimension.minimum());
-            VectorMask<Long> inRange = offset.compare(VectorOperators.ULT, dimension.size());
-            addSteps(LongVector.broadcast(LONGS, -1).blend(offset.add(1), inRange), dimension.stride(), cells, i);
+        for (; i < INTS.loopBound(count); i += INTS.length()) {
+            addOffsets(
+                    computeOffsets(LongVector.fromArray(LONGS, values, i), dimension.minimum()),
+                    computeOffsets(LongVector.fromArray(LONGS, values, i + LONGS.length()), dimension.minimum()),
+                    dimension,
+                    cells,
+                    i);
         }
         for (; i < count; i++) {
             cells[i] += dimension.computeTerm(values[i]);
@@ -61,18 +68,15 @@ final class DenseKernels {
     }
 
     static void addDoubles(double[] values, int count, Dimension dimension, int[] cells) {
-        long minimumBits = Double.doubleToRawLongBits(INTEGER_OFFSET) + dimension.minimum();
+        double bias = INTEGER_OFFSET - dimension.minimum();
         int i = 0;
-        for (; i + LONGS.length() <= count; i += LONGS.length()) {
-            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, i);
-            DoubleVector shifted = value.add(INTEGER_OFFSET);
-            LongVector offset = shifted.reinterpretAsLongs().sub(minimumBits);
-            VectorMask<Long> inRange = offset.compare(VectorOperators.ULT, dimension.size())
-                    .and(shifted.sub(INTEGER_OFFSET).eq(value).cast(LONGS));
-            LongVector steps = LongVector.zero(LONGS)
-                    .blend(-1, value.eq(value).cast(LONGS))
-                    .blend(offset.add(1), inRange);
-            addSteps(steps, dimension.stride(), cells, i);
+        for (; i < INTS.loopBound(count); i += INTS.length()) {
+            addOffsets(
+                    computeOffsets(DoubleVector.fromArray(DOUBLES, values, i), bias),
+                    computeOffsets(DoubleVector.fromArray(DOUBLES, values, i + DOUBLES.length()), bias),
+                    dimension,
+                    cells,
+                    i);
         }
         for (; i < count; i++) {
             double value = values[i];
@@ -107,29 +111,57 @@ final class DenseKernels {
         }
     }
 
-    static boolean hasNegative(int[] values, int count) {
-        IntVector vectorBits = IntVector.zero(INTS);
-        int i = 0;
-        for (; i + INTS.length() <= count; i += INTS.length()) {
-            vectorBits = vectorBits.or(IntVector.fromArray(INTS, values, i));
+    /** Writes the indexes of the negative values, and returns their count. */
+    static int listNegatives(int[] values, int count, int[] indexes) {
+        int negativeCount = 0;
+        for (int start = 0; start < count; start += Long.SIZE) {
+            if (start + Long.SIZE > count || hasNegative(values, start)) {
+                for (int i = start, end = Math.min(count, start + Long.SIZE); i < end; i++) {
+                    indexes[negativeCount] = i;
+                    negativeCount += values[i] >>> 31;
+                }
+            }
         }
-        int bits = vectorBits.reduceLanes(VectorOperators.OR);
-        for (; i < count; i++) {
-            bits |= values[i];
-        }
-        return bits < 0;
+        return negativeCount;
     }
 
-    static int getPadding() {
-        return INTS.length();
+    /** Tests the 64 values from {@code start} on. */
+    private static boolean hasNegative(int[] values, int start) {
+        IntVector bits = IntVector.zero(INTS);
+        for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+            bits = bits.or(IntVector.fromArray(INTS, values, start + i));
+        }
+        return bits.lt(0).anyTrue();
     }
 
-    /** A negative step is out of range. */
-    private static void addSteps(LongVector steps, int stride, int[] cells, int index) {
-        IntVector narrow = (IntVector) steps.convertShape(VectorOperators.L2I, NARROW_INTS, 0);
-        narrow.mul(stride)
-                .blend(OUT_OF_RANGE, narrow.lt(0))
-                .add(IntVector.fromArray(NARROW_INTS, cells, index))
+    /** Adds the terms of two vectors of offsets from the minimum, which are below 2^31, or -1 for NULL. */
+    private static void addOffsets(LongVector first, LongVector second, Dimension dimension, int[] cells, int index) {
+        IntVector interleaved = first.and(0xFFFFFFFFL)
+                .or(second.lanewise(VectorOperators.LSHL, Integer.SIZE))
+                .reinterpretAsInts();
+        IntVector steps = IntVector.fromArray(INTS, DEINTERLEAVING_INDEXES, 0)
+                .selectFrom(interleaved)
+                .add(1);
+        steps.mul(dimension.stride())
+                .blend(OUT_OF_RANGE, steps.compare(VectorOperators.GT, dimension.size()))
+                .add(IntVector.fromArray(INTS, cells, index))
                 .intoArray(cells, index);
+    }
+
+    private static LongVector computeOffsets(LongVector values, long minimum) {
+        LongVector offsets = values.sub(minimum);
+        return LongVector.broadcast(LONGS, OFFSET_MASK)
+                .blend(offsets, offsets.and(~OFFSET_MASK).eq(0));
+    }
+
+    /** Adding {@code bias} leaves an integer's offset in the low bits, from which only such an integer can be restored. */
+    private static LongVector computeOffsets(DoubleVector values, double bias) {
+        LongVector offsets = values.add(bias).reinterpretAsLongs().and(OFFSET_MASK);
+        DoubleVector restored = offsets.or(Double.doubleToRawLongBits(INTEGER_OFFSET))
+                .reinterpretAsDoubles()
+                .sub(bias);
+        return LongVector.broadcast(LONGS, -1)
+                .blend(OFFSET_MASK, values.eq(values).cast(LONGS))
+                .blend(offsets, restored.eq(values).cast(LONGS));
     }
 }

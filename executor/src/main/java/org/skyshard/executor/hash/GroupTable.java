@@ -5,6 +5,7 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Prefetch;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Maps keys to group IDs 0, 1, 2, ... in order of first insertion. NULL equals NULL, and -0.0 equals 0.0. Without key
@@ -41,7 +42,13 @@ public final class GroupTable {
 
     /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
     public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-        encoder.encodeRows(keys, rows, count);
+        try (ArrayLease lease = new ArrayLease()) {
+            encoder.encodeRows(keys, rows, count, lease);
+            insertEncodedRows(count, groupIds);
+        }
+    }
+
+    private void insertEncodedRows(int count, int[] groupIds) {
         int wordCount = getStoredWordCount();
         resizeGroupWords(wordCount);
         long[][] words = encoder.getWords();
@@ -205,7 +212,13 @@ public final class GroupTable {
 
         /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, or to {@link #ABSENT}. */
         public void findRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
-            lookupEncoder.encodeRows(keys, rows, count);
+            try (ArrayLease lease = new ArrayLease()) {
+                lookupEncoder.encodeRows(keys, rows, count, lease);
+                findEncodedRows(count, groupIds);
+            }
+        }
+
+        private void findEncodedRows(int count, int[] groupIds) {
             long[][] words = lookupEncoder.getWords();
             int wordCount = getStoredWordCount();
             long[] hashes = lookupEncoder.getHashes();

@@ -1,6 +1,5 @@
 package org.skyshard.executor.hash;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -13,6 +12,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Encodes keys as 64-bit words that are equal exactly when the keys are. Each key has one word, and a DECIMAL two.
@@ -62,19 +62,15 @@ final class KeyEncoder {
         return nullFlagged;
     }
 
-    void encodeRows(List<ColumnVector> keys, int[] rows, int count) {
-        if (hashes.length < count) {
-            hashes = new long[Math.max(count, 2 * hashes.length)];
-            Arrays.setAll(words, _ -> new long[hashes.length]);
-        } else if (nullFlagged) {
-            for (int word = valueWordCount; word < words.length; word++) {
-                Arrays.fill(words[word], 0, count, 0);
-            }
+    /** The words and hashes are valid until the lease is closed. */
+    void encodeRows(List<ColumnVector> keys, int[] rows, int count, ArrayLease lease) {
+        for (int word = 0; word < words.length; word++) {
+            words[word] = word < valueWordCount ? lease.takeLongs(count) : lease.takeZeroLongs(count);
         }
         for (int key = 0; key < keys.size(); key++) {
             encodeColumn(key, keys.get(key), rows, count);
         }
-        Arrays.fill(hashes, 0, count, 0);
+        hashes = lease.takeZeroLongs(count);
         for (int word = 0; word < valueWordCount; word++) {
             combineHashes(words[word], count, hashes);
         }

@@ -5,7 +5,7 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** SIMD loops that list the set bits of a bitmap. They store whole vectors, so the output needs one vector to spare. */
-final class RowIndexKernels {
+public final class RowIndexKernels {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     static final int LANE_COUNT = INTS.length();
 
@@ -22,8 +22,9 @@ final class RowIndexKernels {
                 && 3L * LANE_COUNT * selectedCount > 4L * rowCount;
     }
 
-    static void convertBitmap(long[] words, int rowCount, int[] output) {
-        int position = 0;
+    /** Writes the indexes from {@code offset} on, and returns their end. */
+    public static int convertBitmap(long[] words, int rowCount, int[] output, int offset) {
+        int position = offset;
         for (int row = 0; row < rowCount; row += LANE_COUNT) {
             long bits = words[row >>> 6] >>> row & -1L >>> -LANE_COUNT;
             if (LANE_COUNT == Byte.SIZE) {
@@ -38,6 +39,7 @@ final class RowIndexKernels {
             }
             position += Long.bitCount(bits);
         }
+        return position;
     }
 
     private static int[] createBitIndexes() {

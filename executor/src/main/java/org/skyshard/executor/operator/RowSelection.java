@@ -127,7 +127,7 @@ public final class RowSelection implements Selection {
 
     private void convertBitmapToRows() {
         if (RowIndexKernels.isFaster(count, rowCount)) {
-            RowIndexKernels.convertBitmap(bitmap, rowCount, rows);
+            RowIndexKernels.convertBitmap(bitmap, rowCount, rows, 0);
             return;
         }
         int[] output = rows;

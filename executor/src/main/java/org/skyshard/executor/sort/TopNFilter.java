@@ -6,6 +6,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
@@ -16,14 +17,10 @@ final class TopNFilter {
     private final List<SortKey> keys;
     private final long rowLimit;
     private final RowComparator keyComparator;
-    private final RowSelection survivors = new RowSelection();
+
     private final long[] thresholdPrefix = new long[1];
     /** The key columns only. */
     private @Nullable Batch threshold;
-
-    private long[] mask = {};
-    private long[] prefixes = {};
-    private int[] survivingRows = {};
 
     TopNFilter(List<SortKey> keys, long rowLimit) {
         this.rowLimit = rowLimit;
@@ -43,29 +40,30 @@ final class TopNFilter {
         threshold = null;
     }
 
-    /** Returns the selected rows that precede the threshold. The result is valid until the next call. */
+    /** Returns the selected rows that precede the threshold.  */
     Selection filterRows(RowBatch batch) {
         Selection candidates = batch.getSelection();
         Batch limitRow = threshold;
         SortKey firstKey = keys.getFirst();
         ColumnVector column = batch.getColumn(firstKey.getColumn());
-        if (mask.length < Bitmaps.getWordCount(batch.getRowCount())) {
-            mask = Bitmaps.allocate(batch.getRowCount());
+
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] mask = lease.takeLongs(Bitmaps.getWordCount(batch.getRowCount()));
+            if (limitRow != null
+                    && candidates.getCount() * 16L >= batch.getRowCount()
+                    && ThresholdKernels.markRejectedRows(
+                            column, batch.getRowCount(), firstKey, limitRow.getColumn(0), mask)) {
+                candidates = new RowSelection().setDifference(candidates, mask, batch.getRowCount());
+            }
+            return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow, lease);
         }
-        if (limitRow != null
-                && candidates.getCount() * 16L >= batch.getRowCount()
-                && ThresholdKernels.markRejectedRows(
-                        column, batch.getRowCount(), firstKey, limitRow.getColumn(0), mask)) {
-            candidates = survivors.setDifference(candidates, mask, batch.getRowCount());
-        }
-        return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow);
     }
 
     /**
      * Returns a prefix that the batch's first N rows, or its last N, do not exceed. The threshold alone rejects nothing
      * if each batch precedes the previous one, as in a descending sort by the stored order.
      */
-    private long findBatchLimit(int count) {
+    private long findBatchLimit(long[] prefixes, int count) {
         if (rowLimit > count / 2) {
             return Long.MAX_VALUE;
         }
@@ -79,16 +77,14 @@ final class TopNFilter {
     }
 
     private Selection filterExactly(
-            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Batch limitRow) {
+            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Batch limitRow, ArrayLease lease) {
         int count = candidates.getCount();
         int[] rows = candidates.getRows();
-        if (prefixes.length < count) {
-            prefixes = new long[count];
-            survivingRows = new int[count];
-        }
+        long[] prefixes = lease.takeLongs(count);
+        int[] survivingRows = lease.takeInts(count);
         SortWords.computePrefixes(column, keys.getFirst(), rows, 0, count, prefixes);
         long limitPrefix = limitRow == null ? Long.MAX_VALUE : thresholdPrefix[0];
-        long batchLimitPrefix = findBatchLimit(count);
+        long batchLimitPrefix = findBatchLimit(prefixes, count);
         // Ties with the batch's own bound are all kept.
         Batch tieRow = batchLimitPrefix < limitPrefix ? null : limitRow;
         limitPrefix = Math.min(limitPrefix, batchLimitPrefix);
@@ -111,6 +107,6 @@ final class TopNFilter {
                 }
             }
         }
-        return survivors.setRows(survivingRows, survivorCount, batch.getRowCount());
+        return new RowSelection().setRows(survivingRows, survivorCount, batch.getRowCount());
     }
 }

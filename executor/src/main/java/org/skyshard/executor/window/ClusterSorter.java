@@ -6,6 +6,7 @@ import org.skyshard.executor.aggregate.ClusterDivider;
 import org.skyshard.executor.aggregate.Clusters;
 import org.skyshard.executor.aggregate.SegmentSorter;
 import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Window;
@@ -20,16 +21,17 @@ final class ClusterSorter {
         divider = new ClusterDivider(inputTypes, window.getPartitionColumnsList(), window.getClusteredColumn());
     }
 
-    OrderedRows sortClusters(RowBatch batch, Clusters clusters) {
+    OrderedRows sortClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         if (divider.hasSubkey()) {
-            ClusterDivider.Division division = divider.divideClusters(batch, clusters);
-            return sortPartitions(batch, division.rows(), division.segments());
+            ClusterDivider.Division division = divider.divideClusters(batch, clusters, lease);
+            return sortPartitions(batch, division.rows(), division.segments(), lease);
         }
-        return sortPartitions(batch, batch.getSelection().getRows(), clusters.segments());
+        return sortPartitions(batch, batch.getSelection().getRows(), clusters.segments(), lease);
     }
 
-    private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions) {
-        int[] sorted = orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions);
+    private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions, ArrayLease lease) {
+        int[] sorted =
+                orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions, lease);
         return new OrderedRows(batch, orderKeys, sorted, partitions, null);
     }
 }

@@ -19,6 +19,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
@@ -69,7 +70,7 @@ public final class OperatorHarness implements ExecutionContext {
                 ? WindowOperators.create(node, this, collector)
                 : AggregateOperators.create(node, this, collector)) {
             for (RowBatch batch : input) {
-                fillWorkspace(batch.getRowCount());
+                fillTemporaryArrays(batch.getRowCount());
                 operator.consume(batch);
             }
             operator.finishUnit();
@@ -117,14 +118,17 @@ public final class OperatorHarness implements ExecutionContext {
     }
 
     /** Leaves the worst contents that an earlier query could have left in the thread's temporary arrays. */
-    private void fillWorkspace(int rowCount) {
-        Workspace workspace = Workspace.getInstance(rowCount);
-        int end = rowCount + Workspace.PADDING;
-        for (double[] values : List.of(workspace.firstValues, workspace.secondValues, workspace.residuals)) {
-            Arrays.fill(values, 0, end, random.nextBoolean() ? Double.NaN : Double.POSITIVE_INFINITY);
+    private void fillTemporaryArrays(int rowCount) {
+        try (ArrayLease lease = new ArrayLease()) {
+            for (int count = rowCount; count > 0; count /= 4) {
+                for (int copy = 0; copy < 4; copy++) {
+                    Arrays.fill(lease.takeDoubles(count), random.nextBoolean() ? Double.NaN : Double.POSITIVE_INFINITY);
+                    Arrays.fill(lease.takeFloats(count), random.nextBoolean() ? Float.NaN : Float.POSITIVE_INFINITY);
+                    Arrays.fill(lease.takeLongs(count), random.nextLong());
+                    Arrays.fill(lease.takeInts(count), random.nextInt());
+                }
+            }
         }
-        Arrays.fill(workspace.keys, 0, end, random.nextLong());
-        Arrays.fill(workspace.digits, 0, end, random.nextLong());
     }
 
     private static boolean startsRun(List<List<Object>> rows, int index, int column) {
