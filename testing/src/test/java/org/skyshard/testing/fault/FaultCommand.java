@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.NodeRole;
 import org.skyshard.testing.ProcessCluster;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,6 +81,8 @@ public final class FaultCommand {
                             defaultValue =
                                     "KILL,KILL,KILL,PAUSE,PAUSE,PAUSE,EMPTY_DISK,EMPTY_DISK,OLD_DISK,OLD_DISK,FLIPPED_BYTES,FLIPPED_BYTES,FULL_DISK,FULL_DISK,PARTITION,PARTITION,WORKER_PARTITION,CLOCK_JUMP,DRAIN,QUORUM_LOSS,CLUSTER_RESTART")
                     List<Fault.Kind> kinds,
+            @Option(names = "--roles", split = ",", defaultValue = "WORKER,WORKER,COORDINATOR,METADATA")
+                    List<NodeRole> roles,
             @Option(names = "--set", description = "A setting for all nodes.") Map<String, String> extraSettings,
             @Mixin LoadSettings settings)
             throws Exception {
@@ -98,7 +101,7 @@ public final class FaultCommand {
                 clusterSettings,
                 settings,
                 sandbox,
-                injector -> injector.planSteps(faultCount, kinds),
+                injector -> injector.planSteps(faultCount, kinds, roles),
                 Duration.ofSeconds(seconds));
         return checkRecord(directory, false);
     }

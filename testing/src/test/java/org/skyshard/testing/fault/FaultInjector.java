@@ -40,12 +40,11 @@ final class FaultInjector {
         this.random = new Random(seed);
     }
 
-    List<Step> planSteps(int stepCount, List<Fault.Kind> kinds) {
+    List<Step> planSteps(int stepCount, List<Fault.Kind> kinds, List<NodeRole> roles) {
         List<Step> steps = new ArrayList<>();
         while (steps.size() < stepCount) {
             Fault.Kind kind = kinds.get(random.nextInt(kinds.size()));
-            NodeRole role = List.of(NodeRole.WORKER, NodeRole.WORKER, NodeRole.COORDINATOR, NodeRole.METADATA)
-                    .get(random.nextInt(4));
+            NodeRole role = roles.get(random.nextInt(roles.size()));
             List<String> nodeIds = switch (kind) {
                 case CLUSTER_RESTART -> List.of();
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
