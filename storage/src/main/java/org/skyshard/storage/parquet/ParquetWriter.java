@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -96,6 +97,14 @@ public final class ParquetWriter {
         }
     }
 
+    /** Appends the encoder's row group, unless it is empty. Requires a layout that is not indexed, and no {@link #write}. */
+    public void appendRowGroup(RowGroupEncoder encoder) throws IOException {
+        if (encoder.getRowCount() > 0) {
+            long offset = output.getCount();
+            addRowGroup(encoder.writeTo(output), offset, encoder.getRowCount());
+        }
+    }
+
     /** Writes the remaining rows and the footer, and flushes the stream. */
     public void finish() throws IOException {
         writeRowGroup(buffer.build());
@@ -135,14 +144,17 @@ public final class ParquetWriter {
         for (int column = 0; column < columns.size(); column++) {
             chunks.add(chunkWriter.writeChunk(columns.get(column), rows.getColumn(column), rows.rowCount()));
         }
-        long size = output.getCount() - offset;
-        rowGroups.add(new RowGroup(chunks.stream().map(WrittenChunk::metadata).toList(), size, rows.rowCount())
-                .setFile_offset(offset)
-                .setTotal_compressed_size(size));
-        rowCount += rows.rowCount();
+        addRowGroup(chunks.stream().map(WrittenChunk::metadata).toList(), offset, rows.rowCount());
         if (layout.indexed) {
             indexedChunks.add(chunks);
         }
+    }
+
+    private void addRowGroup(List<ColumnChunk> chunks, long offset, int groupRowCount) {
+        long size = output.getCount() - offset;
+        rowGroups.add(
+                new RowGroup(chunks, size, groupRowCount).setFile_offset(offset).setTotal_compressed_size(size));
+        rowCount += groupRowCount;
     }
 
     private void writePageIndexes() throws IOException {

@@ -3,56 +3,74 @@ package org.skyshard.tap.format;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.http.BufferBudget;
 
-/** Writes one buffer at a time on a virtual thread, for one calling thread. */
-final class BackgroundWriter {
-    private final ResultStreamer.Output output;
-    private final BufferBudget memory;
-    private final Duration stallTimeout;
-    private final OutputBuffer pending = new OutputBuffer();
-    private @Nullable Thread thread;
-    private volatile @Nullable Throwable failure;
-
-    BackgroundWriter(ResultStreamer.Output output, BufferBudget memory, Duration stallTimeout) {
-        this.stallTimeout = stallTimeout;
-        this.output = output;
-        this.memory = memory;
+/** Runs a download's writes in order on a virtual thread, for one calling thread. No write runs after one has failed. */
+final class BackgroundWriter implements AutoCloseable {
+    interface Write {
+        void run() throws IOException;
     }
 
-    /** Takes the buffer's contents, once the previous write has ended. */
-    void startWrite(OutputBuffer buffer, boolean last) throws IOException {
-        waitForWrite();
-        pending.clear();
-        pending.swapContents(buffer);
-        thread = Thread.startVirtualThread(() -> {
+    private final BufferBudget memory;
+    private final Duration stallTimeout;
+
+    /** One for each write, oldest first. Each waits for its predecessor. */
+    private final Deque<Thread> threads = new ArrayDeque<>();
+
+    private volatile @Nullable Throwable failure;
+
+    BackgroundWriter(BufferBudget memory, Duration stallTimeout) {
+        this.memory = memory;
+        this.stallTimeout = stallTimeout;
+    }
+
+    void startWrite(Write write) {
+        Thread previous = threads.peekLast();
+        threads.add(Thread.startVirtualThread(() -> {
             try {
-                output.writeBytes(pending.asByteBuffer(), last);
+                if (previous != null) {
+                    Uninterruptibles.joinUninterruptibly(previous);
+                }
+                if (failure == null) {
+                    write.run();
+                }
             } catch (Throwable e) {
                 failure = e;
             }
-        });
+        }));
     }
 
-    boolean hasStarted() {
-        return thread != null;
-    }
-
-    /** Throws the failure of the latest write. A stalled write is interrupted if other downloads need its memory. */
-    void waitForWrite() throws IOException {
-        while (thread != null && thread.isAlive()) {
-            Uninterruptibles.joinUninterruptibly(thread, stallTimeout);
-            if (thread.isAlive() && memory.hasQueuedRequests()) {
-                thread.interrupt();
-            }
-        }
+    /** Returns when at most {@code remainingCount} writes remain, or throws the failure of one. */
+    void waitForWrites(int remainingCount) throws IOException {
+        joinThreads(remainingCount);
         Throwable cause = failure;
         if (cause instanceof IOException exception) {
             throw exception;
         } else if (cause != null) {
             throw SkyshardException.classify(cause);
         }
+    }
+
+    /** A stalled write is interrupted if other downloads need its memory. */
+    private void joinThreads(int remainingCount) {
+        while (threads.size() > remainingCount) {
+            Thread thread = threads.element();
+            Uninterruptibles.joinUninterruptibly(thread, stallTimeout);
+            if (!thread.isAlive()) {
+                threads.remove();
+            } else if (memory.hasQueuedRequests()) {
+                thread.interrupt();
+            }
+        }
+    }
+
+    /** Returns when no write uses the response any more. */
+    @Override
+    public void close() {
+        joinThreads(0);
     }
 }

@@ -19,50 +19,57 @@ final class DelimitedEncoder implements ResultEncoder {
         this.output = output;
         for (int index = 0; index < columns.size(); index++) {
             byte[] name = columns.get(index).name().getBytes(UTF_8);
-            appendString(name, 0, name.length);
+            appendString(name, 0, name.length, output);
             output.write(index + 1 < columns.size() ? delimiter : '\n');
         }
     }
 
     @Override
-    public void encodeBatch(Batch batch) {
+    public SegmentEncoder createSegmentEncoder() {
+        return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
+    }
+
+    private void encodeBatch(Batch batch, OutputBuffer segment) {
         ValueText[] values = new ValueText[columns.size()];
         Arrays.setAll(
                 values,
                 index -> ValueText.create(
-                        batch.getColumn(index), columns.get(index).type(), output, this::appendString));
+                        batch.getColumn(index),
+                        columns.get(index).type(),
+                        segment,
+                        (data, start, end) -> appendString(data, start, end, segment)));
         for (int row = 0; row < batch.rowCount(); row++) {
-            int rowStart = output.getSize();
+            int rowStart = segment.getSize();
             values[0].appendValue(row);
             for (int index = 1; index < values.length; index++) {
-                output.write(delimiter);
+                segment.write(delimiter);
                 values[index].appendValue(row);
             }
-            if (output.getSize() == rowStart) {
+            if (segment.getSize() == rowStart) {
                 // pandas and astropy skip blank lines, which would lose the row.
-                output.appendText("\"\"");
+                segment.appendText("\"\"");
             }
-            output.write('\n');
+            segment.write('\n');
         }
     }
 
-    private void appendString(byte[] data, int start, int end) {
+    private void appendString(byte[] data, int start, int end, OutputBuffer target) {
         boolean quoted = start == end || data[start] == ' ' || data[end - 1] == ' ';
         for (int index = start; index < end && !quoted; index++) {
             byte value = data[index];
             quoted = value == delimiter || value == '"' || (value >= 0 && value < ' ');
         }
         if (!quoted) {
-            output.write(data, start, end - start);
+            target.write(data, start, end - start);
             return;
         }
-        output.write('"');
+        target.write('"');
         for (int index = start; index < end; index++) {
             if (data[index] == '"') {
-                output.write('"');
+                target.write('"');
             }
-            output.write(data[index]);
+            target.write(data[index]);
         }
-        output.write('"');
+        target.write('"');
     }
 }

@@ -28,7 +28,6 @@ final class FitsEncoder implements ResultEncoder {
     private final FitsColumn[] columns;
     private final int rowBytes;
     private final long dataBytes;
-    private final int[] positions = new int[BLOCK_ROW_COUNT];
 
     FitsEncoder(QueryResult result, OutputBuffer output) {
         this.output = output;
@@ -98,21 +97,26 @@ final class FitsEncoder implements ResultEncoder {
     }
 
     @Override
-    public void encodeBatch(Batch batch) {
+    public SegmentEncoder createSegmentEncoder() {
+        return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
+    }
+
+    private void encodeBatch(Batch batch, OutputBuffer segment) {
+        int[] positions = new int[Math.min(BLOCK_ROW_COUNT, batch.rowCount())];
         ColumnVector[] vectors = new ColumnVector[columns.length];
         Arrays.setAll(
                 vectors,
                 index -> OutputTypes.convertVector(batch.getColumn(index), types.get(index), batch.rowCount()));
         for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += BLOCK_ROW_COUNT) {
             int rowCount = Math.min(BLOCK_ROW_COUNT, batch.rowCount() - firstRow);
-            int start = output.extendBy(rowCount * rowBytes);
+            int start = segment.extendBy(rowCount * rowBytes);
             Arrays.setAll(positions, index -> start + index * rowBytes);
             int offset = 0;
             for (int column = 0; column < columns.length; column++) {
                 int width = columns[column].getWidth();
                 if (vectors[column] instanceof BytesColumn strings) {
                     for (int index = 0; index < rowCount; index++) {
-                        putString(strings, firstRow + index, positions[index] + offset, width);
+                        putString(strings, firstRow + index, segment.getArray(), positions[index] + offset, width);
                     }
                 } else {
                     long nullValue = columns[column].getNullValue().orElse(0);
@@ -122,7 +126,7 @@ final class FitsEncoder implements ResultEncoder {
                             nullValue,
                             firstRow,
                             rowCount,
-                            output.getArray(),
+                            segment.getArray(),
                             positions,
                             offset);
                 }
@@ -131,15 +135,15 @@ final class FitsEncoder implements ResultEncoder {
         }
     }
 
-    private void putString(BytesColumn strings, int row, int position, int width) {
+    private static void putString(BytesColumn strings, int row, byte[] target, int position, int width) {
         int length = 0;
         if (!strings.isNull(row)) {
             BytesDictionary dictionary = strings.dictionary();
             int code = strings.codes()[row];
             length = dictionary.getLength(code);
-            System.arraycopy(dictionary.data(), dictionary.offsets()[code], output.getArray(), position, length);
+            System.arraycopy(dictionary.data(), dictionary.offsets()[code], target, position, length);
         }
-        Arrays.fill(output.getArray(), position + length, position + width, (byte) 0);
+        Arrays.fill(target, position + length, position + width, (byte) 0);
     }
 
     @Override

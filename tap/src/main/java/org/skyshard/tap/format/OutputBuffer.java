@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growable byte array for one thread, which encoders fill directly. */
@@ -22,10 +21,6 @@ final class OutputBuffer extends OutputStream {
         return bytes;
     }
 
-    ByteBuffer asByteBuffer() {
-        return ByteBuffer.wrap(bytes, 0, size);
-    }
-
     /** Appends {@code length} bytes of arbitrary content, and returns the offset of the first. */
     int extendBy(int length) {
         reserveBytes(length);
@@ -39,14 +34,17 @@ final class OutputBuffer extends OutputStream {
         System.arraycopy(bytes, length, bytes, 0, size);
     }
 
-    /** Exchanges the contents of two buffers without copying. */
-    void swapContents(OutputBuffer other) {
-        byte[] otherBytes = other.bytes;
-        int otherSize = other.size;
-        other.bytes = bytes;
-        other.size = size;
-        bytes = otherBytes;
-        size = otherSize;
+    /** Appends the contents of {@code source} and empties it. If this buffer is empty, the two exchange their arrays. */
+    void moveFrom(OutputBuffer source) {
+        if (size == 0) {
+            byte[] emptyBytes = bytes;
+            bytes = source.bytes;
+            size = source.size;
+            source.bytes = emptyBytes;
+        } else {
+            write(source.bytes, 0, source.size);
+        }
+        source.clear();
     }
 
     void clear() {

@@ -27,17 +27,25 @@ final class TableDataEncoder implements ResultEncoder {
     }
 
     @Override
-    public void encodeBatch(Batch batch) {
+    public SegmentEncoder createSegmentEncoder() {
+        return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
+    }
+
+    private void encodeBatch(Batch batch, OutputBuffer segment) {
         ValueText[] values = new ValueText[types.size()];
         Arrays.setAll(
                 values,
-                index -> ValueText.create(batch.getColumn(index), types.get(index), output, this::appendString));
+                index -> ValueText.create(
+                        batch.getColumn(index),
+                        types.get(index),
+                        segment,
+                        (data, start, end) -> appendString(data, start, end, segment)));
         for (int row = 0; row < batch.rowCount(); row++) {
             for (int index = 0; index < values.length; index++) {
-                output.write(index == 0 ? ROW_START : CELL_SEPARATOR);
+                segment.write(index == 0 ? ROW_START : CELL_SEPARATOR);
                 values[index].appendValue(row);
             }
-            output.write(ROW_END);
+            segment.write(ROW_END);
         }
     }
 
@@ -51,14 +59,14 @@ final class TableDataEncoder implements ResultEncoder {
         output.appendText("</TABLEDATA>\n" + VoTableDocument.formatFailureTrailer(message));
     }
 
-    private void appendString(byte[] data, int start, int end) {
+    private static void appendString(byte[] data, int start, int end, OutputBuffer segment) {
         for (int index = start; index < end; index++) {
             byte value = data[index];
             if (value < ' ' || value == '<' || value == '>' || value == '&') {
-                output.appendText(XmlText.escapeText(new String(data, start, end - start, UTF_8)));
+                segment.appendText(XmlText.escapeText(new String(data, start, end - start, UTF_8)));
                 return;
             }
         }
-        output.write(data, start, end - start);
+        segment.write(data, start, end - start);
     }
 }

@@ -42,6 +42,16 @@ public final class BufferBudget {
             this.mebibytes = mebibytes;
         }
 
+        /** Reserves more if nobody is queued and half of the budget remains free, which keeps room for later transfers. */
+        public boolean tryGrowBy(long byteCount) {
+            int added = Math.clamp(byteCount >> 20, 0, totalMebibytes);
+            boolean grown = !hasQueuedRequests()
+                    && freeMebibytes.availablePermits() - added >= totalMebibytes / 2
+                    && freeMebibytes.tryAcquire(added);
+            mebibytes += grown ? added : 0;
+            return grown;
+        }
+
         public void shrinkTo(long byteCount) {
             int released = mebibytes - Math.clamp(byteCount >> 20, 0, mebibytes);
             if (released > 0) {

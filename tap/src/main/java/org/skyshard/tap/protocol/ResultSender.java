@@ -19,7 +19,7 @@ import org.skyshard.tap.http.HttpCall;
  */
 public final class ResultSender {
     /** Part of each ETag: change it whenever an encoder's bytes change, so that no download resumes across versions. */
-    private static final int ENCODING_VERSION = 1;
+    private static final int ENCODING_VERSION = 2;
 
     private final ResultStreamer streamer;
     private final Cache<String, Long> lengthsByEntityTag =

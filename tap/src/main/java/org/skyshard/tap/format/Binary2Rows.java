@@ -1,0 +1,147 @@
+package org.skyshard.tap.format;
+
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static org.skyshard.tap.format.BinaryValues.BLOCK_ROW_COUNT;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+
+/** Appends rows in the BINARY2 layout, before Base64: each row's NULL flags and then its values. For one thread. */
+final class Binary2Rows {
+    private final List<DataType> types;
+    private final OutputBuffer rows;
+    private final int flagByteCount;
+    private final int[] rowStarts;
+    private final int[] positions;
+
+    private Binary2Rows(List<DataType> types, OutputBuffer rows, int blockRowCount) {
+        this.types = types;
+        this.rows = rows;
+        flagByteCount = (types.size() + 7) / 8;
+        rowStarts = new int[blockRowCount];
+        positions = new int[blockRowCount];
+    }
+
+    static void appendBatch(Batch batch, List<DataType> types, OutputBuffer rows) {
+        ColumnVector[] vectors = new ColumnVector[types.size()];
+        Arrays.setAll(
+                vectors,
+                index -> OutputTypes.convertVector(batch.getColumn(index), types.get(index), batch.rowCount()));
+        Binary2Rows encoder = new Binary2Rows(types, rows, Math.min(BLOCK_ROW_COUNT, batch.rowCount()));
+        for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += BLOCK_ROW_COUNT) {
+            encoder.encodeBlock(vectors, firstRow, Math.min(BLOCK_ROW_COUNT, batch.rowCount() - firstRow));
+        }
+    }
+
+    private void encodeBlock(ColumnVector[] vectors, int firstRow, int rowCount) {
+        allocateRows(vectors, firstRow, rowCount);
+        byte[] target = rows.getArray();
+        // A row's next field is at positions[index] + fixedOffset; only strings advance positions.
+        int fixedOffset = flagByteCount;
+        for (int column = 0; column < vectors.length; column++) {
+            setNullFlags(vectors[column], column, firstRow, rowCount);
+            if (vectors[column] instanceof BytesColumn strings) {
+                boolean wide = types.get(column) != DataType.TIMESTAMP;
+                for (int index = 0; index < rowCount; index++) {
+                    positions[index] += putString(strings, firstRow + index, wide, positions[index] + fixedOffset);
+                }
+                fixedOffset += Integer.BYTES;
+            } else {
+                int width = BinaryValues.getWidth(types.get(column));
+                long nullValue = types.get(column) == DataType.BOOLEAN ? '?' : 0;
+                BinaryValues.putColumn(
+                        vectors[column], width, nullValue, firstRow, rowCount, target, positions, fixedOffset);
+                fixedOffset += width;
+            }
+        }
+    }
+
+    private void allocateRows(ColumnVector[] vectors, int firstRow, int rowCount) {
+        int fixedBytes = flagByteCount;
+        Arrays.fill(positions, 0);
+        for (int column = 0; column < vectors.length; column++) {
+            if (vectors[column] instanceof BytesColumn strings) {
+                fixedBytes += Integer.BYTES;
+                int unitBytes = types.get(column) == DataType.TIMESTAMP ? 1 : 2;
+                for (int index = 0; index < rowCount; index++) {
+                    positions[index] += unitBytes * countUtf16Units(strings, firstRow + index);
+                }
+            } else {
+                fixedBytes += BinaryValues.getWidth(types.get(column));
+            }
+        }
+        for (int index = 0; index < rowCount; index++) {
+            int start = rows.extendBy(fixedBytes + positions[index]);
+            Arrays.fill(rows.getArray(), start, start + flagByteCount, (byte) 0);
+            rowStarts[index] = start;
+            positions[index] = start;
+        }
+    }
+
+    private void setNullFlags(ColumnVector vector, int column, int firstRow, int rowCount) {
+        byte[] target = rows.getArray();
+        int byteIndex = column >> 3;
+        int flag = 0x80 >> (column & 7);
+        for (int index = 0, row = firstRow; index < rowCount; index++, row++) {
+            // The type tests are loop-invariant, and spare the most common columns a megamorphic call.
+            boolean isNull = vector instanceof FloatColumn floats
+                    ? floats.isNull(row)
+                    : vector instanceof DoubleColumn doubles ? doubles.isNull(row) : vector.isNull(row);
+            target[rowStarts[index] + byteIndex] |= (byte) (isNull ? flag : 0);
+        }
+    }
+
+    private static int countUtf16Units(BytesColumn strings, int row) {
+        int code = strings.codes()[row];
+        if (code == BytesColumn.NULL_CODE) {
+            return 0;
+        }
+        BytesDictionary dictionary = strings.dictionary();
+        return isAscii(dictionary, code)
+                ? dictionary.getLength(code)
+                : dictionary.getString(code).length();
+    }
+
+    /** Writes a length prefix and the characters, and returns the bytes of the characters. */
+    private int putString(BytesColumn strings, int row, boolean wide, int position) {
+        byte[] target = rows.getArray();
+        BytesDictionary dictionary = strings.dictionary();
+        int code = strings.codes()[row];
+        int start = position + Integer.BYTES;
+        int length;
+        if (code == BytesColumn.NULL_CODE) {
+            length = 0;
+        } else if (!wide) {
+            length = dictionary.getLength(code);
+            System.arraycopy(dictionary.data(), dictionary.offsets()[code], target, start, length);
+        } else if (isAscii(dictionary, code)) {
+            length = dictionary.getLength(code);
+            for (int index = 0; index < length; index++) {
+                target[start + 2 * index] = 0;
+                target[start + 2 * index + 1] = dictionary.data()[dictionary.offsets()[code] + index];
+            }
+        } else {
+            byte[] units = dictionary.getString(code).getBytes(UTF_16BE);
+            System.arraycopy(units, 0, target, start, units.length);
+            length = units.length / 2;
+        }
+        BinaryValues.putInt(target, position, length);
+        return wide ? 2 * length : length;
+    }
+
+    private static boolean isAscii(BytesDictionary dictionary, int code) {
+        for (int index = dictionary.offsets()[code]; index < dictionary.offsets()[code + 1]; index++) {
+            if (dictionary.data()[index] < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
