@@ -90,8 +90,9 @@ final class FakeJobService implements JobService {
     @Override
     public synchronized JobStatus waitForPhaseChange(String id, JobPhase phase, Duration timeout) {
         long deadline = System.nanoTime() + timeout.toNanos();
+        JobPhase initialPhase = phase == null ? findJob(id).phase : phase;
         try {
-            while (findJob(id).phase == phase && System.nanoTime() < deadline) {
+            while (findJob(id).phase == initialPhase && !initialPhase.isFinal() && System.nanoTime() < deadline) {
                 wait(10);
             }
         } catch (InterruptedException e) {

@@ -6,9 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.exchange.partial.PartialFile;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
@@ -18,6 +23,7 @@ import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
+import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.storage.RowLocation;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 
@@ -27,6 +33,10 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ConvoyScheduler convoys;
     private final QueryScopes scopes;
     private final FileStore fileStore;
+
+    /** Long file I/O would occupy the carriers of the virtual threads that serve lookups. Idle threads end by themselves. */
+    private final ExecutorService diskThreads =
+            Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("result-sync"));
 
     ChunkService(WorkerStorage storage, ConvoyScheduler convoys, QueryScopes scopes, FileStore fileStore) {
         this.storage = storage;
@@ -68,10 +78,19 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void persistPartial(PersistPartialRequest request, StreamObserver<PersistPartialResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            Path link = Files.createLink(
-                    fileStore.createTemporaryPath(),
-                    scopes.getFile(request.getQueryId(), request.getName()).verifyFrames());
-            FileInfo file = fileStore.commitFile(link, request.getFileName());
+            PartialFile partial = scopes.getFile(request.getQueryId(), request.getName());
+            Path link = Files.createLink(fileStore.createTemporaryPath(), partial.path());
+            // The disk writes while the frames and the whole file are checksummed.
+            Future<?> sync = diskThreads.submit(() -> {
+                LocalFileStore.syncPath(partial.path());
+                return null;
+            });
+            Future<?> verification = diskThreads.submit(partial::verifyFrames);
+            FileInfo file = diskThreads
+                    .submit(() -> fileStore.commitFile(link, request.getFileName()))
+                    .get();
+            sync.get();
+            verification.get();
             return PersistPartialResponse.newBuilder()
                     .setSizeBytes(file.sizeBytes())
                     .setChecksum(file.checksum())

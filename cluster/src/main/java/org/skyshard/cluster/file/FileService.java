@@ -21,6 +21,7 @@ import org.skyshard.cluster.proto.FileServiceGrpc;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -106,6 +107,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
         }
 
         void start() {
+            observer.setOnReadyThreshold(RpcChannels.BULK_QUEUE_BYTES);
             observer.setOnCancelHandler(this::closeChannel);
             observer.setOnReadyHandler(this::sendBlocks);
             sendBlocks();

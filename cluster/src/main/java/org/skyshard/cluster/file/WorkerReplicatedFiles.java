@@ -66,7 +66,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public FileReference replicateFile(FileInfo file, String holderId, int replicaCount) {
-        return repairFile(new FileReference(file, List.of(holderId)), replicaCount);
+        List<NodeInfo> holders = findLiveNodes(List.of(holderId));
+        // Each copy is verified against the checksum, which the holder has just computed.
+        return restoreReplicas(new FileReference(file, List.of(holderId)), holders, replicaCount);
     }
 
     @Override
@@ -98,6 +100,11 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                     }
                 },
                 new ConcurrentHashMap<>());
+        return restoreReplicas(reference, intactHolders, replicaCount);
+    }
+
+    private FileReference restoreReplicas(FileReference reference, List<NodeInfo> intactHolders, int replicaCount) {
+        FileInfo file = reference.file();
         if (intactHolders.isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,

@@ -8,6 +8,9 @@ import org.skyshard.cluster.membership.NodeInfo;
 public interface RpcChannels {
     int MAX_MESSAGE_BYTES = 256 << 20;
 
+    /** The unsent bytes of a long stream. With gRPC's default of 32 KiB, the sender and the transport take turns. */
+    int BULK_QUEUE_BYTES = 3 << 19;
+
     /**
      * Returns a channel without blocking. Call this for each request instead of keeping the result. The channel
      * connects on first use and disconnects when idle. Calls fail at once when the node refuses connections, but have no

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 
 /**
@@ -16,12 +17,25 @@ public interface JobService {
     /** Creates a job in phase PENDING or, if {@code start} is true, QUEUED. */
     JobStatus createJob(String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start);
 
+    /** Returns the status with every change that was acknowledged before this call. */
     JobStatus getJob(String jobId);
+
+    /**
+     * Like {@link #getJob} without its quorum write, so the status may lack the latest changes made through other
+     * coordinators. It suffices for what never changes: the user, and the result of a COMPLETED job.
+     */
+    default JobStatus getRecentJob(String jobId) {
+        return getJob(jobId);
+    }
 
     JobProgress getProgress(String jobId);
 
-    /** Returns when the job's phase differs from {@code phase}, or after the timeout. */
-    JobStatus waitForPhaseChange(String jobId, JobPhase phase, Duration timeout);
+    /**
+     * Returns the status as {@link #getJob} does, when the phase is final or differs from {@code phase}, or after the timeout.
+     *
+     * @param phase null for the phase at this call
+     */
+    JobStatus waitForPhaseChange(String jobId, @Nullable JobPhase phase, Duration timeout);
 
     /** Returns at most {@code limit} of the user's jobs, newest first. */
     List<JobStatus> listJobs(String user, int limit);

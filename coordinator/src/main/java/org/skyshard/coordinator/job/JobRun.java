@@ -4,28 +4,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
-import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.protocol.StoredTable;
-import org.skyshard.coordinator.query.AdmissionQueue;
-import org.skyshard.coordinator.query.ExecutionObserver;
 import org.skyshard.coordinator.query.PreparedQuery;
-import org.skyshard.coordinator.query.QueryOutput;
 import org.skyshard.coordinator.query.QueryPreparer.EarlierRelease;
-import org.skyshard.coordinator.schedule.ExecutionProgress;
-import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.Failures;
-import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,9 +34,7 @@ final class JobRun implements Runnable {
     /** Until then, workers that are missing may still be starting with this coordinator. */
     private final long startupDeadlineNanos;
 
-    private volatile AdmissionQueue.@Nullable Ticket ticket;
-    private volatile ExecutionProgress progress = ExecutionProgress.NONE;
-    private volatile long remainingMillis;
+    private final ProgressTracker tracker = new ProgressTracker();
 
     JobRun(JobContext context, JobRecord record, long startupDeadlineNanos) {
         this.context = context;
@@ -85,7 +72,7 @@ final class JobRun implements Runnable {
     private void runAttempts() throws InterruptedException {
         long retryDeadlineNanos = 0;
         for (int attempt = 0; ; attempt++) {
-            long acceptedCount = progress.acceptedUnitCount();
+            long acceptedCount = tracker.getProgress().acceptedUnitCount();
             SkyshardException failure;
             try {
                 runAttempt();
@@ -97,7 +84,7 @@ final class JobRun implements Runnable {
                 throw new JobLease.LostException(lease.key());
             }
             if (attempt == 0
-                    || progress.acceptedUnitCount() > acceptedCount
+                    || tracker.getProgress().acceptedUnitCount() > acceptedCount
                     || !context.runtime().getMembership().isConnected()) {
                 retryDeadlineNanos = System.nanoTime() + MAXIMUM_RETRY_DURATION.toNanos();
             }
@@ -127,8 +114,9 @@ final class JobRun implements Runnable {
                 : new EarlierRelease(record.getRelease(), record.getManifestHash());
         try (PreparedQuery query = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
             Checkpointer checkpointer = new Checkpointer(context.files(), lease, query.plan());
-            Observer observer = new Observer(query, checkpointer);
-            context.runner().runQuery(lease.key(), query, checkpointer.readSnapshot(record), observer);
+            try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker)) {
+                context.runner().runQuery(lease.key(), query, checkpointer.readSnapshot(record), observer);
+            }
         }
     }
 
@@ -163,13 +151,11 @@ final class JobRun implements Runnable {
                     .setEpoch(record.getEpoch() + 1)
                     .setHandoverCount(record.getHandoverCount() + 1));
         } else {
-            finishJob(record -> record.setPhase(JobRecord.Phase.ERROR).setError(Failures.toMessage(failure)));
+            lease.updateRecord(record -> record.setPhase(JobRecord.Phase.ERROR)
+                    .setError(Failures.toMessage(failure))
+                    .setEndTime(context.clock().getMillis())
+                    .putAllCounters(tracker.getProgress().counters()));
         }
-    }
-
-    private void finishJob(Consumer<JobRecord.Builder> outcome) {
-        lease.updateRecord(record ->
-                outcome.accept(record.setEndTime(context.clock().getMillis()).putAllCounters(progress.counters())));
     }
 
     /** Frees the partial files and the checkpoint of a final job; those of an active one pass to its next owner. */
@@ -192,92 +178,6 @@ final class JobRun implements Runnable {
     }
 
     ProgressReport createProgressReport() {
-        ExecutionProgress current = progress;
-        AdmissionQueue.Ticket currentTicket = ticket;
-        return ProgressReport.newBuilder()
-                .setQueuePosition(currentTicket == null ? 0 : currentTicket.getPosition())
-                .setCompletedUnitCount(current.acceptedUnitCount())
-                .setPlannedUnitCount(current.plannedUnitCount())
-                .setRemainingMillis(remainingMillis)
-                .setCompletedChunks(UnitSets.encode(current.acceptedChunks()))
-                .putAllCounters(current.counters())
-                .build();
-    }
-
-    private final class Observer implements ExecutionObserver {
-        private final PreparedQuery query;
-        private final Checkpointer checkpointer;
-        private long deadlineMillis = Long.MAX_VALUE;
-        private long firstReportNanos;
-        private long firstAcceptedCount = -1;
-
-        Observer(PreparedQuery query, Checkpointer checkpointer) {
-            this.query = query;
-            this.checkpointer = checkpointer;
-        }
-
-        @Override
-        public void handleQueued(AdmissionQueue.Ticket newTicket) {
-            ticket = newTicket;
-            if (!newTicket.isAdmitted()) {
-                lease.updateRecord(this::recordRelease);
-            }
-        }
-
-        @Override
-        public void handleAdmitted() {
-            JobRecord started = lease.updateRecord(record -> {
-                recordRelease(record);
-                record.setPhase(JobRecord.Phase.EXECUTING)
-                        .setStartTime(
-                                record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
-            });
-            deadlineMillis = started.getExecutionDurationMillis() == 0
-                    ? Long.MAX_VALUE
-                    : started.getStartTime() + started.getExecutionDurationMillis();
-        }
-
-        private void recordRelease(JobRecord.Builder record) {
-            record.setRelease(query.releaseName()).setManifestHash(query.getManifestHash());
-        }
-
-        @Override
-        public void handleProgress(QueryExecution execution) {
-            ExecutionProgress current = execution.getProgress();
-            progress = current;
-            if (firstAcceptedCount < 0) {
-                firstAcceptedCount = current.acceptedUnitCount();
-                firstReportNanos = System.nanoTime();
-            } else if (current.acceptedUnitCount() > firstAcceptedCount) {
-                remainingMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstReportNanos)
-                        * (current.plannedUnitCount() - current.acceptedUnitCount())
-                        / (current.acceptedUnitCount() - firstAcceptedCount);
-            }
-            checkpointer.saveIfDue(execution, current.acceptedUnitCount());
-            if (context.clock().hasPassed(deadlineMillis)) {
-                throw new SkyshardException(
-                        ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
-            }
-        }
-
-        @Override
-        public void handleResult(QueryOutput output, ExecutionProgress finalProgress) throws InterruptedException {
-            progress = finalProgress;
-            Payload result = context.files()
-                    .writePayload(
-                            lease.key().getId(),
-                            JobResult.newBuilder()
-                                    .addAllColumns(StoredTables.encodeColumns(output.columns()))
-                                    .addAllParts(new ResultWriter(
-                                                    context.runtime(), context.files(), context.fetcher(), lease.key())
-                                            .writeParts(output.partials()))
-                                    .setOverflow(output.overflow())
-                                    .build());
-            finishJob(record -> record.setPhase(JobRecord.Phase.COMPLETED)
-                    .setResult(result)
-                    .setRowCount(output.rowCount())
-                    .setRelease(query.releaseName())
-                    .putCounters("units", finalProgress.plannedUnitCount()));
-        }
+        return tracker.createReport();
     }
 }

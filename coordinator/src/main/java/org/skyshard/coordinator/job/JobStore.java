@@ -23,16 +23,19 @@ final class JobStore {
     static final int FORMAT_VERSION = 1;
     static final String OWNERS_ROOT = "/job-owners";
     private static final int MAXIMUM_ATTEMPT_COUNT = 30;
+    private static final String FORMER_UNIT_COUNTER = "units";
 
     private record VersionedRecord(JobRecord record, int version) {}
 
     private final MetadataStore metadata;
     private final ReleaseCatalog releases;
+    private final SharedBarrier barrier;
     private volatile Consumer<JobRecord> endListener = _ -> {};
 
     JobStore(MetadataStore metadata, ReleaseCatalog releases) {
         this.metadata = metadata;
         this.releases = releases;
+        this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
     }
 
     /** Sets the listener for the updates that give a job its end time. */
@@ -54,7 +57,7 @@ final class JobStore {
         operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
             try {
-                metadata.commit(operations);
+                barrier.runWrite(() -> metadata.commit(operations));
                 return;
             } catch (UnknownCommitOutcomeException | CommitConflictException e) {
                 metadata.awaitWriteBarrier();
@@ -73,10 +76,55 @@ final class JobStore {
         return findVersionedRecord(id).map(VersionedRecord::record);
     }
 
+    /** Like {@link #findRecord} without tombstones, but a write barrier precedes NOT_FOUND. */
+    JobRecord getRecentRecord(String id) {
+        return findLiveRecord(id).orElseGet(() -> getCurrentRecord(id));
+    }
+
     /** Returns the record with every change that was acknowledged before this call. */
     JobRecord getCurrentRecord(String id) {
-        metadata.awaitWriteBarrier();
-        return findRecord(id).filter(record -> !record.getDeleted()).orElseThrow(() -> createNotFound(id));
+        return getRecordAfter(id, getWriteSequence());
+    }
+
+    /** Returns the record with every change that was acknowledged before {@link #getWriteSequence} returned {@code writeSequence}. */
+    JobRecord getRecordAfter(String id, long writeSequence) {
+        barrier.awaitWriteAfter(writeSequence);
+        return findLiveRecord(id).orElseThrow(() -> createNotFound(id));
+    }
+
+    long getWriteSequence() {
+        return barrier.getSequence();
+    }
+
+    private Optional<JobRecord> findLiveRecord(String id) {
+        return findRecord(id).filter(record -> !record.getDeleted());
+    }
+
+    /**
+     * Like {@link #updateRecord} for a job that is not deleted, and also decides a refusal or the absence of a change on
+     * the current record. A successful compare-and-set needs no barrier, since it proves that its record was current.
+     */
+    JobRecord updateCurrentRecord(String id, Consumer<JobRecord.Builder> change) {
+        Consumer<JobRecord.Builder> checkedChange = record -> {
+            if (record.getDeleted()) {
+                throw createNotFound(id);
+            }
+            change.accept(record);
+        };
+        long writeSequence = getWriteSequence();
+        long writeId = ThreadLocalRandom.current().nextLong();
+        try {
+            JobRecord updated = updateRecord(id, checkedChange, writeId);
+            if (updated.getWriteId() == writeId) {
+                return updated;
+            }
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+        }
+        barrier.awaitWriteAfter(writeSequence);
+        return updateRecord(id, checkedChange, writeId);
     }
 
     /**
@@ -84,7 +132,10 @@ final class JobStore {
      * record, and throws to refuse. If this method throws UNAVAILABLE, the change may have been applied.
      */
     JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change) {
-        long writeId = ThreadLocalRandom.current().nextLong();
+        return updateRecord(id, change, ThreadLocalRandom.current().nextLong());
+    }
+
+    private JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change, long writeId) {
         for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
             VersionedRecord current = findVersionedRecord(id).orElseThrow(() -> createNotFound(id));
             if (current.record().getWriteId() == writeId) {
@@ -100,7 +151,7 @@ final class JobStore {
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
-                metadata.commit(operations);
+                barrier.runWrite(() -> metadata.commit(operations));
                 if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
                     endListener.accept(updated);
                 }
@@ -182,9 +233,19 @@ final class JobStore {
                         "job " + id + " has format version " + record.getFormatVersion() + ", expected "
                                 + FORMAT_VERSION);
             }
-            return record;
+            return upgradeRecord(record);
         } catch (InvalidProtocolBufferException e) {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "the record of job " + id + " is malformed", e);
         }
+    }
+
+    /** Earlier releases stored the planned unit count among the counters. */
+    private static JobRecord upgradeRecord(JobRecord record) {
+        return record.containsCounters(FORMER_UNIT_COUNTER)
+                ? record.toBuilder()
+                        .setUnitCount(record.getCountersOrThrow(FORMER_UNIT_COUNTER))
+                        .removeCounters(FORMER_UNIT_COUNTER)
+                        .build()
+                : record;
     }
 }

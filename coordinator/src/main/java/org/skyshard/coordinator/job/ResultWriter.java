@@ -1,15 +1,20 @@
 package org.skyshard.coordinator.job;
 
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
@@ -31,99 +36,161 @@ import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.QueryKey;
 
 /**
- * Makes a job's result durable. A large partial stays on the worker that produced it and is copied from there; small
- * ones pass through the coordinator and are packed together.
+ * Makes a job's result durable. A large partial stays on the worker that produced it and is copied from there, while
+ * the scan continues; small ones pass through the coordinator and are packed together. For one thread.
  */
-final class ResultWriter {
+final class ResultWriter implements AutoCloseable {
     private static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
+
+    /** {@code workers} were registered when the write began. */
+    private record LargePart(CompletableFuture<FileReference> file, List<NodeInfo> workers) {}
 
     private final NodeRuntime runtime;
     private final JobFiles files;
     private final PartialFetcher fetcher;
     private final QueryKey key;
-    private final Semaphore permits = new Semaphore(CONCURRENT_PART_COUNT);
-    private final List<Future<FileReference>> parts = new ArrayList<>();
-    private final ByteArrayOutputStream packedFrames = new ByteArrayOutputStream();
+    private final ExecutorService threads;
 
-    ResultWriter(NodeRuntime runtime, JobFiles files, PartialFetcher fetcher, QueryKey key) {
-        this.runtime = runtime;
-        this.files = files;
-        this.fetcher = fetcher;
+    /** Bounds the packed parts in memory. */
+    private final Semaphore packedPartPermits = new Semaphore(CONCURRENT_PART_COUNT);
+
+    private final Map<String, LargePart> partsByPartialName = new HashMap<>();
+
+    /** The parts that {@link #writeParts} has not returned, and that no record can therefore refer to. */
+    private final Map<String, CompletableFuture<FileReference>> unlistedPartsByName = new HashMap<>();
+
+    private volatile boolean closed;
+
+    ResultWriter(JobContext context, QueryKey key) {
+        this.runtime = context.runtime();
+        this.files = context.files();
+        this.fetcher = context.fetcher();
         this.key = key;
+        this.threads = Executors.newFixedThreadPool(
+                Math.max(
+                        CONCURRENT_PART_COUNT,
+                        runtime.getMembership().getWorkers().size() / 4),
+                Thread.ofVirtual().factory());
+    }
+
+    /** Starts storing a partial that is expected to belong to the result, if it is large. Does not block. */
+    void prepareLargePart(Partial partial) {
+        var _ = findOrStartLargePart(partial);
     }
 
     /** Returns the parts in order, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}. */
     List<FileReferenceMessage> writeParts(List<Partial> partials) throws InterruptedException {
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        try {
-            List<Partial> smallPartials = new ArrayList<>();
-            for (Partial partial : partials) {
-                NodeInfo holder =
-                        runtime.getMembership().findNode(partial.getHolderId()).orElse(null);
-                if (holder != null
-                        && holder.role() == NodeRole.WORKER
-                        && partial.getByteCount() >= MINIMUM_UNPACKED_BYTES) {
-                    packPartials(threads, smallPartials);
-                    smallPartials.clear();
-                    submitPart(threads, () -> replicatePartial(partial, holder));
-                } else {
-                    smallPartials.add(partial);
-                }
+        partsByPartialName.values().removeIf(this::needsRewrite);
+        List<CompletableFuture<FileReference>> parts = new ArrayList<>();
+        List<Partial> smallPartials = new ArrayList<>();
+        for (Partial partial : partials) {
+            CompletableFuture<FileReference> largePart = findOrStartLargePart(partial);
+            if (largePart == null) {
+                smallPartials.add(partial);
+            } else {
+                parts.addAll(packPartials(smallPartials));
+                smallPartials.clear();
+                parts.add(largePart);
             }
-            packPartials(threads, smallPartials);
-            List<FileReferenceMessage> references = new ArrayList<>();
-            for (Future<FileReference> part : parts) {
+        }
+        parts.addAll(packPartials(smallPartials));
+        List<FileReferenceMessage> references = new ArrayList<>();
+        try {
+            for (CompletableFuture<FileReference> part : parts) {
                 references.add(part.get().toMessage());
             }
-            return references;
         } catch (ExecutionException e) {
             throw SkyshardException.classify(e);
-        } finally {
-            threads.shutdownNow();
         }
+        references.forEach(reference -> unlistedPartsByName.remove(reference.getName()));
+        return references;
+    }
+
+    /** A part may be hours old: the cause of its failure may have passed, or a holder may have left or lost its disk. */
+    private boolean needsRewrite(LargePart part) {
+        return part.file().isCompletedExceptionally()
+                || part.file().state() == Future.State.SUCCESS
+                        && !part.file().resultNow().holderIds().stream()
+                                .allMatch(id -> runtime.getMembership()
+                                        .findNode(id)
+                                        .filter(part.workers()::contains)
+                                        .isPresent());
+    }
+
+    /** Returns null for a partial that must be packed. */
+    private @Nullable CompletableFuture<FileReference> findOrStartLargePart(Partial partial) {
+        NodeInfo holder =
+                runtime.getMembership().findNode(partial.getHolderId()).orElse(null);
+        return holder == null || holder.role() != NodeRole.WORKER || partial.getByteCount() < MINIMUM_UNPACKED_BYTES
+                ? null
+                : partsByPartialName
+                        .computeIfAbsent(
+                                partial.getName(),
+                                _ -> new LargePart(
+                                        startPart(name -> replicatePartial(partial, holder, name)),
+                                        runtime.getMembership().getWorkers()))
+                        .file();
     }
 
     /** One reader overlaps the transfers. */
-    private void packPartials(ExecutorService threads, List<Partial> partials) throws InterruptedException {
+    private List<CompletableFuture<FileReference>> packPartials(List<Partial> partials) throws InterruptedException {
+        List<CompletableFuture<FileReference>> parts = new ArrayList<>();
+        ByteString frames = ByteString.EMPTY;
         try (PartialReader reader = new PartialReader(fetcher, key.getId(), partials, 0)) {
             for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-                packedFrames.writeBytes(FrameCodec.encodeFrame(batch));
-                if (packedFrames.size() >= PACKED_PART_BYTES) {
-                    submitPackedPart(threads);
+                frames = frames.concat(FrameCodec.encodeFrame(batch));
+                if (frames.size() >= PACKED_PART_BYTES) {
+                    parts.add(startPackedPart(frames.toByteArray()));
+                    frames = ByteString.EMPTY;
                 }
             }
         }
-        submitPackedPart(threads);
+        if (!frames.isEmpty()) {
+            parts.add(startPackedPart(frames.toByteArray()));
+        }
+        return parts;
     }
 
-    private void submitPackedPart(ExecutorService threads) throws InterruptedException {
-        if (packedFrames.size() > 0) {
-            byte[] frames = packedFrames.toByteArray();
-            packedFrames.reset();
-            submitPart(
-                    threads,
-                    () -> files.getReplicatedFiles().writeFile(createPartName(), frames, files.getReplicaCount()));
+    private CompletableFuture<FileReference> startPackedPart(byte[] frames) throws InterruptedException {
+        packedPartPermits.acquire();
+        return startPart(name -> {
+            try {
+                return files.getReplicatedFiles().writeFile(name, frames, files.getReplicaCount());
+            } finally {
+                packedPartPermits.release();
+            }
+        });
+    }
+
+    private CompletableFuture<FileReference> startPart(Function<String, FileReference> writing) {
+        String name = JobFiles.createName(key.getId(), "result-" + key.getEpoch());
+        CompletableFuture<FileReference> part = CompletableFuture.supplyAsync(
+                () -> {
+                    if (closed) {
+                        throw new CancellationException();
+                    }
+                    return writing.apply(name);
+                },
+                threads);
+        unlistedPartsByName.put(name, part);
+        return part;
+    }
+
+    private FileReference replicatePartial(Partial partial, NodeInfo holder, String name) {
+        try {
+            return files.getReplicatedFiles()
+                    .replicateFile(persistPartial(partial, holder, name), holder.id(), files.getReplicaCount());
+        } catch (SkyshardException e) {
+            Thread.startVirtualThread(() -> files.getReplicatedFiles().deleteByPrefix(name, List.of(holder.id())));
+            throw e;
         }
     }
 
-    private void submitPart(ExecutorService threads, Callable<FileReference> writing) throws InterruptedException {
-        permits.acquire();
-        parts.add(threads.submit(() -> {
-            try {
-                return writing.call();
-            } finally {
-                permits.release();
-            }
-        }));
-    }
-
-    private FileReference replicatePartial(Partial partial, NodeInfo holder) {
-        String name = createPartName();
-        PersistPartialResponse response;
+    private FileInfo persistPartial(Partial partial, NodeInfo holder, String name) {
         try {
-            response = RpcErrors.invokeCall(
+            PersistPartialResponse response = RpcErrors.invokeCall(
                     () -> ChunkServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(holder, Lane.BULK))
                             // Allows for a disk that syncs 10 MB each second.
                             .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
@@ -132,17 +199,19 @@ final class ResultWriter {
                                     .setName(partial.getName())
                                     .setFileName(name)
                                     .build()));
+            return new FileInfo(name, response.getSizeBytes(), response.getChecksum());
         } catch (SkyshardException e) {
             throw e.getCode().isRetryable() ? new UnreadablePartialException(partial, e) : e;
         }
-        return files.getReplicatedFiles()
-                .replicateFile(
-                        new FileInfo(name, response.getSizeBytes(), response.getChecksum()),
-                        holder.id(),
-                        files.getReplicaCount());
     }
 
-    private String createPartName() {
-        return JobFiles.createName(key.getId(), "result-" + key.getEpoch());
+    /** Deletes the unlisted parts in the background, each as soon as its write has ended. */
+    @Override
+    public void close() {
+        closed = true;
+        threads.shutdown();
+        for (CompletableFuture<FileReference> part : unlistedPartsByName.values()) {
+            var _ = part.thenAcceptAsync(file -> files.deleteFile(file.toMessage()), Thread::startVirtualThread);
+        }
     }
 }

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.skyshard.common.DataType;
@@ -53,13 +52,13 @@ public final class StoredTables {
                     .setDistinctCount(statistics.distinctCount())
                     .setByteCount(statistics.byteCount());
         }
-        table.batches().forEach(batch -> stored.addFrames(ByteString.copyFrom(FrameCodec.encodeFrame(batch))));
+        table.batches().forEach(batch -> stored.addFrames(FrameCodec.encodeFrame(batch)));
         return stored.build();
     }
 
     public static AttachedTable decodeTable(StoredTable stored) {
         List<Batch> batches = stored.getFramesList().stream()
-                .map(frame -> Objects.requireNonNull(FrameCodec.readFrame(frame.newInput())))
+                .map(frame -> Objects.requireNonNull(new FrameCodec.Reader().readFrame(frame.newInput())))
                 .toList();
         List<ColumnStatistics> statistics = stored.getStatisticsList().stream()
                 .map(column -> new ColumnStatistics(

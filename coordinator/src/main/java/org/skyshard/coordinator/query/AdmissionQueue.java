@@ -2,11 +2,14 @@ package org.skyshard.coordinator.query;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the scans that run at once, and shares the slots fairly: a free slot goes to the waiting user who has the
@@ -14,11 +17,19 @@ import java.util.function.IntSupplier;
  * Thread-safe.
  */
 public final class AdmissionQueue {
+    private static final int AVERAGED_SCAN_COUNT = 32;
+
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
     private final Map<String, UserScans> users = new HashMap<>();
+    private final LongSupplier nanoClock;
+
+    private final Set<Ticket> runningTickets = new HashSet<>();
+
+    /** The moving average of the time for which a scan holds its slot; 0 until one has ended. */
+    private long meanScanNanos;
+
     private long nextSequence;
-    private int runningCount;
     private int waitingCount;
 
     private static final class UserScans {
@@ -32,6 +43,7 @@ public final class AdmissionQueue {
         private final UserScans scans;
         private final long sequence;
         private final CountDownLatch admission = new CountDownLatch(1);
+        private long admissionNanos;
         private boolean closed;
 
         private Ticket(String user, UserScans scans, long sequence) {
@@ -65,6 +77,25 @@ public final class AdmissionQueue {
             }
         }
 
+        /** Estimates the time until this scan ends, from the duration of recent and running scans. Returns 0 if it is unknown. */
+        public long estimateRemainingNanos() {
+            synchronized (AdmissionQueue.this) {
+                long nanos = nanoClock.getAsLong();
+                if (isAdmitted()) {
+                    return Math.max(0, admissionNanos + meanScanNanos - nanos);
+                }
+                // A scan at a random moment has on average half of its duration left.
+                long scanNanos = Math.max(
+                        meanScanNanos,
+                        2
+                                * Math.round(runningTickets.stream()
+                                        .mapToLong(ticket -> nanos - ticket.admissionNanos)
+                                        .average()
+                                        .orElse(0)));
+                return Math.round(scanNanos * (1 + (double) getPosition() / Math.max(1, runningTickets.size())));
+            }
+        }
+
         @Override
         public void close() {
             removeTicket(this);
@@ -76,6 +107,11 @@ public final class AdmissionQueue {
      * @param maximumUserSlotCount a further limit for one user
      */
     public AdmissionQueue(IntSupplier slotCount, int maximumUserSlotCount) {
+        this(slotCount, maximumUserSlotCount, System::nanoTime);
+    }
+
+    AdmissionQueue(IntSupplier slotCount, int maximumUserSlotCount, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.slotCount = slotCount;
         this.maximumUserSlotCount = maximumUserSlotCount;
     }
@@ -92,7 +128,7 @@ public final class AdmissionQueue {
     public synchronized void admitScans() {
         int slots = slotCount.getAsInt();
         int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
-        while (runningCount < slots && waitingCount > 0) {
+        while (runningTickets.size() < slots && waitingCount > 0) {
             UserScans next = null;
             for (UserScans scans : users.values()) {
                 if (!scans.waiting.isEmpty()
@@ -105,9 +141,11 @@ public final class AdmissionQueue {
                 return;
             }
             next.runningCount++;
-            runningCount++;
             waitingCount--;
-            next.waiting.remove().admission.countDown();
+            Ticket ticket = next.waiting.remove();
+            ticket.admissionNanos = nanoClock.getAsLong();
+            runningTickets.add(ticket);
+            ticket.admission.countDown();
         }
     }
 
@@ -124,7 +162,10 @@ public final class AdmissionQueue {
         ticket.closed = true;
         if (ticket.isAdmitted()) {
             ticket.scans.runningCount--;
-            runningCount--;
+            runningTickets.remove(ticket);
+            long scanNanos = nanoClock.getAsLong() - ticket.admissionNanos;
+            meanScanNanos =
+                    meanScanNanos == 0 ? scanNanos : meanScanNanos + (scanNanos - meanScanNanos) / AVERAGED_SCAN_COUNT;
         } else {
             ticket.scans.waiting.remove(ticket);
             waitingCount--;
@@ -136,7 +177,7 @@ public final class AdmissionQueue {
     }
 
     public synchronized int getRunningCount() {
-        return runningCount;
+        return runningTickets.size();
     }
 
     public synchronized int getWaitingCount() {

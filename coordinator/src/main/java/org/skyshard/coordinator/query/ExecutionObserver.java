@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.protocol.Partial;
 
 /** Follows an execution on its driver thread. An exception ends the execution. */
 public interface ExecutionObserver {
@@ -13,6 +14,9 @@ public interface ExecutionObserver {
 
     /** Called several times a second. Must not block. */
     default void handleProgress(QueryExecution execution) {}
+
+    /** Receives a partial of the last stage when it arrives; the ledger may reject or revoke it. Must not block. */
+    default void handleResultPartial(Partial partial) {}
 
     /** Receives the complete result. If it throws an UnreadablePartialException, that partial is computed again. */
     default void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {}

@@ -74,8 +74,8 @@ final class Explanation {
     }
 
     private QueryOutput createOutput(List<String> lines) {
-        ByteString frame = ByteString.copyFrom(FrameCodec.encodeFrame(Batches.fromRows(
-                List.of(DataType.VARCHAR), lines.stream().map(List::of).toList())));
+        ByteString frame = FrameCodec.encodeFrame(Batches.fromRows(
+                List.of(DataType.VARCHAR), lines.stream().map(List::of).toList()));
         Partial partial = Partial.newBuilder()
                 .setRowCount(lines.size())
                 .setByteCount(frame.size())

@@ -274,6 +274,10 @@ public final class QueryRunner {
             } else {
                 leases.addPartial(key, event.getPartial());
                 execution.handleEvent(notification.task(), event);
+                if (event.hasPartial()
+                        && notification.task().getStageId() == query.plan().getStagesCount() - 1) {
+                    observer.handleResultPartial(event.getPartial());
+                }
             }
         }
     }

@@ -28,6 +28,10 @@ public final class Task {
         this.progressNanos = startNanos;
     }
 
+    public int getStageId() {
+        return stage.id;
+    }
+
     public String getNodeId() {
         return nodeId;
     }

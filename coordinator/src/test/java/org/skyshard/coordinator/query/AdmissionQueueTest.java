@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.coordinator.query.AdmissionQueue.Ticket;
@@ -29,6 +30,24 @@ class AdmissionQueueTest {
         heavy.getFirst().close();
         assertThat(light.get(2).isAdmitted()).isTrue();
         assertThat(heavy.get(6).isAdmitted()).isFalse();
+    }
+
+    @Test
+    void estimatesCompletionFromRunningAndEndedScans() {
+        AtomicLong nanos = new AtomicLong();
+        AdmissionQueue timedQueue = new AdmissionQueue(() -> 2, Integer.MAX_VALUE, nanos::get);
+        List<Ticket> tickets =
+                IntStream.range(0, 6).mapToObj(_ -> timedQueue.enqueue("user")).toList();
+        nanos.set(50);
+        assertThat(tickets.stream().map(Ticket::estimateRemainingNanos))
+                .containsExactly(0L, 0L, 150L, 200L, 250L, 300L);
+
+        nanos.set(1000);
+        tickets.get(0).close();
+        tickets.get(1).close();
+        nanos.set(1100);
+        assertThat(tickets.subList(2, 6).stream().map(Ticket::estimateRemainingNanos))
+                .containsExactly(900L, 900L, 1500L, 2000L);
     }
 
     @Test

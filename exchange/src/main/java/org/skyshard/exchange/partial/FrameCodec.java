@@ -1,5 +1,7 @@
 package org.skyshard.exchange.partial;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -20,42 +22,44 @@ public final class FrameCodec {
 
     private FrameCodec() {}
 
-    public static byte[] encodeFrame(Batch batch) {
+    public static ByteString encodeFrame(Batch batch) {
         ByteBuffer body = BatchCodec.encode(batch, null);
-        return ByteBuffer.allocate(HEADER_BYTES + body.remaining())
-                .putInt(body.remaining())
-                .putInt(computeChecksum(body.duplicate()))
-                .put(body)
-                .array();
+        ByteBuffer header =
+                ByteBuffer.allocate(HEADER_BYTES).putInt(body.remaining()).putInt(computeChecksum(body.duplicate()));
+        return UnsafeByteOperations.unsafeWrap(header.array()).concat(UnsafeByteOperations.unsafeWrap(body));
     }
 
-    /** Returns the next batch, or null if the stream ends at a frame boundary. */
-    public static @Nullable Batch readFrame(InputStream input) {
-        try {
-            ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
-            if (!header.hasRemaining()) {
-                return null;
-            }
-            int length = header.remaining() == HEADER_BYTES ? header.getInt() : -1;
-            if (length >= 0) {
-                byte[] body = readBody(input, length);
-                if (body.length == length && computeChecksum(ByteBuffer.wrap(body)) == header.getInt()) {
-                    return BatchCodec.decode(body);
+    /** Decodes frames through one buffer. For one thread. */
+    public static final class Reader {
+        private byte[] body = new byte[0];
+
+        /** Returns the next batch, or null if the stream ends at a frame boundary. */
+        public @Nullable Batch readFrame(InputStream input) {
+            try {
+                ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
+                if (!header.hasRemaining()) {
+                    return null;
                 }
+                int length = header.remaining() == HEADER_BYTES ? header.getInt() : -1;
+                if (length < 0
+                        || readBody(input, length) != length
+                        || computeChecksum(ByteBuffer.wrap(body, 0, length)) != header.getInt()) {
+                    throw createCorruption();
+                }
+                return BatchCodec.decode(ByteBuffer.wrap(body, 0, length));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            throw createCorruption();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
-    }
 
-    /** Allocates the whole body at once only if the bytes are known to exist, since the length may be corrupt. */
-    private static byte[] readBody(InputStream input, int length) throws IOException {
-        if (length > Math.max(input.available(), 4 << 20)) {
-            return input.readNBytes(length);
+        /** Returns the count of bytes read. The buffer grows only with the bytes that exist, since the length may be corrupt. */
+        private int readBody(InputStream input, int length) throws IOException {
+            if (length <= body.length) {
+                return input.readNBytes(body, 0, length);
+            }
+            body = input.readNBytes(length);
+            return body.length;
         }
-        byte[] body = new byte[length];
-        return input.readNBytes(body, 0, length) == length ? body : new byte[0];
     }
 
     static void verifyFrames(ByteBuffer frames) {

@@ -23,12 +23,11 @@ public record PartialFile(Path path, Map<Integer, List<Extent>> extentsByPartiti
                 .iterator();
     }
 
-    /** Checks every frame's checksum and returns the path. A copy of a damaged file would pass its own checksum. */
-    public Path verifyFrames() {
+    /** Checks every frame's checksum. A copy of a damaged file would pass its own checksum. */
+    public void verifyFrames() {
         for (int partition : extentsByPartition.keySet()) {
             readPartition(partition).forEachRemaining(frames -> FrameCodec.verifyFrames(frames.asReadOnlyByteBuffer()));
         }
-        return path;
     }
 
     private ByteString readExtent(Extent extent) {

@@ -12,6 +12,7 @@ import org.skyshard.exchange.protocol.Partial;
 /** Reads one partition of a list of partial results, in list order. A lost one is an {@link UnreadablePartialException}. */
 public final class PartialReader implements BatchSource {
     private final FrameStream stream;
+    private final FrameCodec.Reader decoder = new FrameCodec.Reader();
     private InputStream frames = InputStream.nullInputStream();
 
     /** Reads each partial from its holder. */
@@ -27,7 +28,7 @@ public final class PartialReader implements BatchSource {
     public @Nullable Batch readBatch() {
         try {
             while (true) {
-                Batch batch = FrameCodec.readFrame(frames);
+                Batch batch = decoder.readFrame(frames);
                 ByteString next = batch == null ? stream.readFrames() : null;
                 if (next == null) {
                     return batch;

@@ -1,7 +1,8 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.io.Closeables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -19,18 +22,32 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.executor.OutputSink;
 
-/** Collects the payload of one partial result, in memory while it is small and then in a file. Thread-safe. */
+/**
+ * Collects the payload of one partial result, in memory while it is small and then in a file. Thread-safe, but all
+ * writes must have returned without an exception before {@link #seal}.
+ *
+ * <p>One thread at a time writes the file, since concurrent writes spin on its lock in the kernel. The others meanwhile
+ * add their frames to the buffer, and wait only if it is full.
+ */
 public final class PartialWriter implements OutputSink, AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final int MAXIMUM_BUFFER_BYTES = 4 << 20;
+    private static final int STREAM_BUFFER_BYTES = 128 << 10;
 
     private final QueryScope scope;
-    private final Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
+
+    // Guarded by this.
+    private Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
+    private long bufferedByteCount;
+    private volatile long byteCount;
+    private volatile long rowCount;
+
+    // Guarded by fileLock, which is acquired before this.
+    private final Lock fileLock = new ReentrantLock();
     private final Map<Integer, List<PartialFile.Extent>> extents = new HashMap<>();
     private @Nullable Path path;
     private @Nullable OutputStream output;
     private long fileByteCount;
-    private volatile long byteCount;
-    private volatile long rowCount;
 
     public PartialWriter(QueryScope scope) {
         this.scope = scope;
@@ -41,15 +58,37 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         if (batch.rowCount() == 0) {
             return;
         }
-        ByteString frame = UnsafeByteOperations.unsafeWrap(FrameCodec.encodeFrame(batch));
-        synchronized (this) {
-            bufferedFrames.computeIfAbsent(partition, _ -> new ArrayList<>()).add(frame);
-            byteCount += frame.size();
-            rowCount += batch.rowCount();
-            if (byteCount - fileByteCount > BUFFER_BYTES) {
-                writeBufferedFrames();
-            }
+        long pendingBytes = bufferFrame(partition, FrameCodec.encodeFrame(batch), batch.rowCount());
+        if (pendingBytes > MAXIMUM_BUFFER_BYTES) {
+            fileLock.lock();
+        } else if (pendingBytes <= BUFFER_BYTES || !fileLock.tryLock()) {
+            return;
         }
+        try {
+            writeFrames(takeFrames(BUFFER_BYTES));
+        } finally {
+            fileLock.unlock();
+        }
+    }
+
+    /** Returns the buffer's new size. */
+    private synchronized long bufferFrame(int partition, ByteString frame, int frameRowCount) {
+        bufferedFrames.computeIfAbsent(partition, _ -> new ArrayList<>()).add(frame);
+        byteCount += frame.size();
+        rowCount += frameRowCount;
+        bufferedByteCount += frame.size();
+        return bufferedByteCount;
+    }
+
+    /** Empties the buffer if it holds at least {@code minimumBytes}. */
+    private synchronized Map<Integer, List<ByteString>> takeFrames(long minimumBytes) {
+        if (bufferedByteCount < minimumBytes) {
+            return Map.of();
+        }
+        Map<Integer, List<ByteString>> frames = bufferedFrames;
+        bufferedFrames = new TreeMap<>();
+        bufferedByteCount = 0;
+        return frames;
     }
 
     public long getByteCount() {
@@ -61,48 +100,58 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     }
 
     /** Returns the partial without its units. A payload above {@code inlineByteLimit} passes to the query's scope. */
-    public synchronized Partial.Builder seal(long inlineByteLimit) {
+    public Partial.Builder seal(long inlineByteLimit) {
         Partial.Builder partial = scope.createPartial().setRowCount(rowCount).setByteCount(byteCount);
-        if (path == null && byteCount <= Math.max(0, inlineByteLimit)) {
-            bufferedFrames.forEach(
-                    (partition, frames) -> partial.putInlinePartitions(partition, ByteString.copyFrom(frames)));
+        fileLock.lock();
+        try {
+            if (path == null && byteCount <= Math.max(0, inlineByteLimit)) {
+                takeFrames(0)
+                        .forEach((partition, frames) ->
+                                partial.putInlinePartitions(partition, ByteString.copyFrom(frames)));
+                return partial;
+            }
+            writeFrames(takeFrames(0));
+            Objects.requireNonNull(output).close();
+            scope.addFile(partial, new PartialFile(Objects.requireNonNull(path), extents));
+            path = null;
             return partial;
+        } catch (IOException e) {
+            throw createWriteFailure(e);
+        } finally {
+            fileLock.unlock();
         }
-        writeBufferedFrames();
-        closeOutput();
-        scope.addFile(partial, new PartialFile(Objects.requireNonNull(path), extents));
-        path = null;
-        return partial;
     }
 
-    private void writeBufferedFrames() {
+    private void writeFrames(Map<Integer, List<ByteString>> framesByPartition) {
         try {
             if (output == null) {
                 path = scope.createTemporaryPath();
-                output = Files.newOutputStream(path);
+                output = new BufferedOutputStream(Files.newOutputStream(path), STREAM_BUFFER_BYTES);
             }
-            for (Map.Entry<Integer, List<ByteString>> entry : bufferedFrames.entrySet()) {
-                byte[] frames = ByteString.copyFrom(entry.getValue()).toByteArray();
-                scope.reserveDisk(frames.length);
-                extents.computeIfAbsent(entry.getKey(), _ -> new ArrayList<>())
-                        .add(new PartialFile.Extent(fileByteCount, frames.length));
-                fileByteCount += frames.length;
-                output.write(frames);
+            for (Map.Entry<Integer, List<ByteString>> entry : framesByPartition.entrySet()) {
+                List<ByteString> frames = entry.getValue();
+                ByteString extent = ByteString.EMPTY;
+                for (int index = 0; index < frames.size(); index++) {
+                    extent = extent.concat(frames.get(index));
+                    // An extent is read as one message.
+                    if (extent.size() >= BUFFER_BYTES || index == frames.size() - 1) {
+                        writeExtent(entry.getKey(), extent, output);
+                        extent = ByteString.EMPTY;
+                    }
+                }
             }
-            bufferedFrames.clear();
         } catch (IOException e) {
             throw createWriteFailure(e);
         }
     }
 
-    private void closeOutput() {
-        try {
-            if (output != null) {
-                output.close();
-            }
-        } catch (IOException e) {
-            throw createWriteFailure(e);
-        }
+    private void writeExtent(int partition, ByteString frames, OutputStream file) throws IOException {
+        scope.reserveDisk(frames.size());
+        extents.computeIfAbsent(partition, _ -> new ArrayList<>())
+                .add(new PartialFile.Extent(fileByteCount, frames.size()));
+        fileByteCount += frames.size();
+        // ByteString.writeTo would allocate a copy.
+        frames.newInput().transferTo(file);
     }
 
     private SkyshardException createWriteFailure(IOException cause) {
@@ -112,12 +161,19 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     /** Discards the payload unless it was sealed. */
     @Override
-    public synchronized void close() {
-        if (path != null) {
-            QueryScope.deleteFile(path);
-            scope.reserveDisk(-fileByteCount);
-            path = null;
-            closeOutput();
+    public void close() {
+        fileLock.lock();
+        try {
+            if (path != null) {
+                QueryScope.deleteFile(path);
+                scope.reserveDisk(-fileByteCount);
+                path = null;
+                Closeables.close(output, true);
+            }
+        } catch (IOException e) {
+            throw createWriteFailure(e);
+        } finally {
+            fileLock.unlock();
         }
     }
 }

@@ -3,6 +3,7 @@ package org.skyshard.exchange.task;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -38,6 +39,10 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
     public void readPartials(ReadPartialsRequest request, StreamObserver<Frames> observer) {
         ServerCallStreamObserver<Frames> call = (ServerCallStreamObserver<Frames>) observer;
         call.setOnCancelHandler(() -> {});
+        // A partitioned partial has many readers at once, which overlap without a longer queue.
+        if (request.getPartialsList().stream().allMatch(partial -> partial.getPartitionCount() <= 1)) {
+            call.setOnReadyThreshold(RpcChannels.BULK_QUEUE_BYTES);
+        }
         call.setOnReadyHandler(new FrameSender(call, executor.getFetcher().serveRequest(request)));
     }
 

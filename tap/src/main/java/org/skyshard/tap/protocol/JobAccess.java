@@ -18,7 +18,15 @@ public record JobAccess(JobService jobService) {
     }
 
     JobStatus getOwnJob(HttpCall call, String jobId) {
-        JobStatus job = jobService.getJob(jobId);
+        return checkOwner(call, jobService.getJob(jobId));
+    }
+
+    /** Like {@link #getOwnJob(HttpCall)}, with the guarantees of {@link JobService#getRecentJob}. */
+    JobStatus getRecentOwnJob(HttpCall call) {
+        return checkOwner(call, jobService.getRecentJob(call.getPathParameter("id")));
+    }
+
+    private static JobStatus checkOwner(HttpCall call, JobStatus job) {
         if (!job.user().equals(call.getUser().name())) {
             throw new SkyshardException(ErrorCode.FORBIDDEN, "job " + job.id() + " belongs to another user");
         }

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import com.google.common.base.Enums;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -75,17 +76,19 @@ public final class JobReadRoutes implements Routes {
     }
 
     private void sendJob(HttpCall call) throws IOException {
-        JobStatus job = jobs.getOwnJob(call);
         String wait = call.getParameters().getValue("WAIT");
-        String expectedPhase = call.getParameters().getValue("PHASE");
         long seconds = wait == null ? 0 : QueryParameters.parseInteger("WAIT", wait.replaceFirst("\\.\\d*$", ""), -1);
-        if (seconds != 0
-                && !job.phase().isFinal()
-                && (expectedPhase == null
-                        || expectedPhase.equalsIgnoreCase(job.phase().name()))) {
-            Duration timeout = Duration.ofSeconds(seconds < 0 ? MAX_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS));
-            job = jobService.waitForPhaseChange(job.id(), job.phase(), timeout);
-        }
+        String phaseName = call.getParameters().getValue("PHASE");
+        JobPhase phase = phaseName == null
+                ? null
+                : Enums.getIfPresent(JobPhase.class, phaseName.toUpperCase(Locale.ROOT))
+                        .orNull();
+        JobStatus job = seconds == 0 || (phaseName != null && phase == null)
+                ? jobs.getOwnJob(call)
+                : jobService.waitForPhaseChange(
+                        jobs.getRecentOwnJob(call).id(),
+                        phase,
+                        Duration.ofSeconds(seconds < 0 ? MAX_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS)));
         call.sendXml(UwsDocuments.formatJob(job, jobs.findProgress(job), call.getBaseUrl()));
     }
 
@@ -112,7 +115,8 @@ public final class JobReadRoutes implements Routes {
     /** As an extension, the request's own RESPONSEFORMAT overrides the job's. */
     private void sendResult(HttpCall call, QueryEvent event) throws IOException {
         event.setJobId(call.getPathParameter("id"));
-        JobStatus job = jobs.getOwnJob(call);
+        JobStatus recent = jobs.getRecentOwnJob(call);
+        JobStatus job = recent.phase() == JobPhase.COMPLETED ? recent : jobs.getOwnJob(call);
         if (job.phase() != JobPhase.COMPLETED) {
             throw new SkyshardException(
                     ErrorCode.NOT_FOUND,

@@ -171,7 +171,7 @@ public final class JobWriteRoutes implements Routes {
     }
 
     private void deleteJob(HttpCall call) throws IOException {
-        jobService.deleteJob(jobs.getOwnJob(call).id());
+        jobService.deleteJob(jobs.getRecentOwnJob(call).id());
         call.sendRedirect("/tap/async");
     }
 

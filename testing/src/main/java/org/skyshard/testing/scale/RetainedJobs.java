@@ -119,7 +119,7 @@ final class RetainedJobs {
                 .setRelease(SyntheticRelease.NAME)
                 .setManifestHash("0".repeat(64))
                 .setRowCount(5000)
-                .putCounters("units", 200_000)
+                .setUnitCount(200_000)
                 .putCounters("first_worker_millis", 50_000)
                 .putCounters("last_worker_millis", 60_000)
                 .setWriteId(random.nextLong())

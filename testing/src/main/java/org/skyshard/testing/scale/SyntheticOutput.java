@@ -45,11 +45,7 @@ final class SyntheticOutput {
     ByteString createFrames(int[] chunks) {
         return stage.getRoot().hasAggregate()
                 ? statesByChunkCount.computeIfAbsent(chunks.length, _ -> aggregateRows(chunks))
-                : encodeFrame(createRows(stage.getRoot(), chunks));
-    }
-
-    private static ByteString encodeFrame(Batch batch) {
-        return ByteString.copyFrom(FrameCodec.encodeFrame(batch));
+                : FrameCodec.encodeFrame(createRows(stage.getRoot(), chunks));
     }
 
     private static Batch createRows(PlanNode node, int[] chunks) {
@@ -79,7 +75,8 @@ final class SyntheticOutput {
         List<ByteString> frames = new ArrayList<>();
         try (Fragment fragment = Fragments.compile(single, new InputContext(createRows(input, chunks)))) {
             fragment.prepare();
-            try (FragmentInstance instance = fragment.createInstance((_, batch) -> frames.add(encodeFrame(batch)))) {
+            try (FragmentInstance instance =
+                    fragment.createInstance((_, batch) -> frames.add(FrameCodec.encodeFrame(batch)))) {
                 instance.executeUnit(0);
                 instance.flush();
             }

@@ -195,6 +195,13 @@ class OverloadTest {
         List<String> jobIds = submitScans(400);
         assertOtherUserIsServed("400 jobs of one user");
         assertThat(heavyUser.listJobs(400)).extracting(JobSummary::phase).contains("QUEUED");
+        JobSummary queued = heavyUser.getJob(heavyUser.submitJob(new TapQuery(formatScan(0), "csv")));
+        await().atMost(TIMEOUT)
+                .until(
+                        () -> heavyUser.getJob(queued.id()),
+                        job -> job.phase().equals("QUEUED")
+                                && job.queuePosition() > 1
+                                && !job.estimatedCompletion().isEmpty());
         restartCluster(Map.of());
         assertResults(jobIds);
     }
@@ -249,6 +256,32 @@ class OverloadTest {
             restartCluster(Map.of());
         }
         assertResults(waitingIds);
+    }
+
+    @Test
+    void storesPartsDuringAnExtractionAndRemovesThemAfterAnAbort() {
+        // The rows of one object take hours, while the other workers produce megabytes.
+        String joins = Stream.of("a", "b", "c", "e")
+                .map(name -> " LEFT JOIN visit AS " + name + " ON d.object_id = x")
+                .collect(Collectors.joining());
+        String sql = "SELECT d.* FROM detection AS d CROSS JOIN (VALUES (1), (2), (3), (4), (5), (6)) AS copies(copy)"
+                + joins + " WHERE d.object_id <> x OR SIN(a.seeing * b.seeing * c.seeing * e.seeing) > 2";
+        String slowId = heavyUser
+                .fetchRows("SELECT MIN(object_id) FROM object WHERE detection_count > 0")
+                .getFirst()
+                .getFirst();
+        String jobId = heavyUser.submitJob(new TapQuery(sql.replace(" x", " " + slowId), "csv"));
+        try {
+            await().atMost(TIMEOUT)
+                    .until(() -> listJobFiles(jobId).stream()
+                            .anyMatch(file -> file.toString().contains("/result-")));
+            assertThat(heavyUser.getJob(jobId).phase()).isEqualTo("EXECUTING");
+        } finally {
+            heavyUser.abortJob(jobId);
+        }
+        await().atMost(TIMEOUT)
+                .until(() -> listJobFiles(jobId).stream()
+                        .noneMatch(file -> file.toString().contains("/result-")));
     }
 
     @Test

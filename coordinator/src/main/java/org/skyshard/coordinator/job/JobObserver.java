@@ -1,0 +1,133 @@
+package org.skyshard.coordinator.job;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.query.AdmissionQueue;
+import org.skyshard.coordinator.query.ExecutionObserver;
+import org.skyshard.coordinator.query.PreparedQuery;
+import org.skyshard.coordinator.query.QueryOutput;
+import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.planner.PlannedQuery;
+
+/**
+ * Records one attempt of a job: its start, its checkpoints and its result. The start is committed while the query
+ * already runs; every later write of the attempt waits for that commit, which names the release.
+ */
+final class JobObserver implements ExecutionObserver, AutoCloseable {
+    private final JobContext context;
+    private final JobLease lease;
+    private final PreparedQuery query;
+    private final Checkpointer checkpointer;
+    private final ProgressTracker tracker;
+    private final ResultWriter resultWriter;
+    private CompletableFuture<JobRecord> startCommit =
+            CompletableFuture.completedFuture(JobRecord.getDefaultInstance());
+
+    JobObserver(
+            JobContext context,
+            JobLease lease,
+            PreparedQuery query,
+            Checkpointer checkpointer,
+            ProgressTracker tracker) {
+        this.context = context;
+        this.lease = lease;
+        this.query = query;
+        this.checkpointer = checkpointer;
+        this.tracker = tracker;
+        this.resultWriter = new ResultWriter(context, lease.key());
+    }
+
+    @Override
+    public void handleQueued(AdmissionQueue.Ticket ticket) {
+        tracker.setTicket(ticket);
+        if (!ticket.isAdmitted()) {
+            lease.updateRecord(this::recordRelease);
+        }
+    }
+
+    @Override
+    public void handleAdmitted() {
+        startCommit = startCommit.thenApplyAsync(
+                _ -> lease.updateRecord(record -> {
+                    recordRelease(record);
+                    record.setPhase(JobRecord.Phase.EXECUTING)
+                            .setStartTime(
+                                    record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
+                }),
+                Thread::startVirtualThread);
+    }
+
+    private void recordRelease(JobRecord.Builder record) {
+        record.setRelease(query.releaseName()).setManifestHash(query.getManifestHash());
+    }
+
+    @Override
+    public void handleProgress(QueryExecution execution) {
+        ExecutionProgress progress = execution.getProgress();
+        tracker.recordProgress(progress);
+        if (!startCommit.isDone()) {
+            return;
+        }
+        JobRecord started = awaitStartCommit();
+        checkpointer.saveIfDue(execution, progress.acceptedUnitCount());
+        if (started.getExecutionDurationMillis() != 0
+                && context.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
+        }
+    }
+
+    /** Under a row limit, most partials would be stored in vain. */
+    @Override
+    public void handleResultPartial(Partial partial) {
+        if (query.mode() == PlannedQuery.Mode.EXECUTE
+                && !query.plan().hasResultLimit()
+                && startCommit.state() == Future.State.SUCCESS) {
+            resultWriter.prepareLargePart(partial);
+        }
+    }
+
+    @Override
+    public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
+        tracker.recordProgress(progress);
+        var _ = awaitStartCommit();
+        Payload result = context.files()
+                .writePayload(
+                        lease.key().getId(),
+                        JobResult.newBuilder()
+                                .addAllColumns(StoredTables.encodeColumns(output.columns()))
+                                .addAllParts(resultWriter.writeParts(output.partials()))
+                                .setOverflow(output.overflow())
+                                .build());
+        lease.updateRecord(record -> record.setPhase(JobRecord.Phase.COMPLETED)
+                .setEndTime(context.clock().getMillis())
+                .setResult(result)
+                .setRowCount(output.rowCount())
+                .setRelease(query.releaseName())
+                .setUnitCount(progress.plannedUnitCount())
+                .putAllCounters(progress.counters()));
+    }
+
+    private JobRecord awaitStartCommit() {
+        try {
+            return startCommit.join();
+        } catch (CompletionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    /** Waits for the start's commit, so that the next attempt reads the release that this one has recorded. */
+    @Override
+    public void close() {
+        resultWriter.close();
+        var _ = startCommit.exceptionally(_ -> JobRecord.getDefaultInstance()).join();
+    }
+}

@@ -1,0 +1,62 @@
+package org.skyshard.coordinator.job;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobProgress;
+import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.ProgressReport;
+import org.skyshard.coordinator.protocol.ProgressRequest;
+import org.skyshard.exchange.UnitSets;
+
+/** Reads a job's progress: from its owner while it is active, and otherwise from its record. */
+record ProgressReader(JobContext context, JobSupervisor supervisor) {
+    JobProgress readProgress(JobRecord record) {
+        long unitCount = record.getUnitCount();
+        ProgressReport report = JobStore.isActive(record)
+                ? fetchProgress(record)
+                : ProgressReport.newBuilder()
+                        .setCompletedUnitCount(unitCount)
+                        .setPlannedUnitCount(unitCount)
+                        .putAllCounters(record.getCountersMap())
+                        .build();
+        return new JobProgress(
+                report.getQueuePosition(),
+                report.getCompletedUnitCount(),
+                report.getPlannedUnitCount(),
+                report.getRemainingMillis() == 0
+                        ? null
+                        : Instant.ofEpochMilli(context.clock().getMillis() + report.getRemainingMillis()),
+                report.getCompletedChunks().isEmpty()
+                        ? List.of()
+                        : UnitSets.decode(report.getCompletedChunks()).stream()
+                                .boxed()
+                                .toList(),
+                report.getCountersMap());
+    }
+
+    /** Progress is unknown, not an error, while the job changes owner. */
+    private ProgressReport fetchProgress(JobRecord record) {
+        if (record.getOwner().equals(context.getLocalOwnerName())) {
+            return supervisor.createProgressReport(record.getId());
+        }
+        try {
+            return context.runtime().getMembership().getCoordinators().stream()
+                    .filter(node -> JobContext.getOwnerName(node).equals(record.getOwner()))
+                    .findFirst()
+                    .map(owner -> RpcErrors.invokeCall(() -> JobProgressServiceGrpc.newBlockingStub(
+                                    context.runtime().getChannels().getChannel(owner, Lane.INTERACTIVE))
+                            .withDeadlineAfter(1, TimeUnit.SECONDS)
+                            .getProgress(ProgressRequest.newBuilder()
+                                    .setJobId(record.getId())
+                                    .build())))
+                    .orElse(ProgressReport.getDefaultInstance());
+        } catch (SkyshardException e) {
+            return ProgressReport.getDefaultInstance();
+        }
+    }
+}
