@@ -22,13 +22,16 @@ public final class AdaptiveView {
     private static final double MAXIMUM_FRACTION = 0.5;
 
     private final RowView view;
+    private final boolean prefersCompactBatches;
     private final int cheapConjunctCount;
     private double earlyFraction = Double.NaN;
     private double lateFraction;
     private @Nullable CompactGraph compactGraph;
     private boolean isCompact;
 
-    public AdaptiveView(RowView view) {
+    /** @param prefersCompactBatches that of the consuming operator */
+    public AdaptiveView(RowView view, boolean prefersCompactBatches) {
+        this.prefersCompactBatches = prefersCompactBatches;
         this.view = view;
         int count = 0;
         while (count < view.conjuncts.length
@@ -52,7 +55,7 @@ public final class AdaptiveView {
         }
         if (Double.isNaN(earlyFraction)) {
             earlyFraction = estimateBreakEvenFraction(cheapConjunctCount);
-            lateFraction = estimateBreakEvenFraction(conjunctCount);
+            lateFraction = prefersCompactBatches ? MAXIMUM_FRACTION : estimateBreakEvenFraction(conjunctCount);
         }
         if (!view.applyConjuncts(0, cheapConjunctCount)) {
             return null;

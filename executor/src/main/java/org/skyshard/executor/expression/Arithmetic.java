@@ -20,6 +20,8 @@ final class Arithmetic {
     /** {@code value + constant}, {@code value * constant}, {@code value / constant}, or {@code constant - value}. */
     record WithConstant(Function function, double constant) {}
 
+    private record ConstantDividend(double constant) {}
+
     /** Takes one or two operands, which are BIGINT, DECIMAL or DOUBLE. */
     static Node create(Function function, Node... operands) {
         return operands[0].type == DataType.DOUBLE
@@ -35,6 +37,10 @@ final class Arithmetic {
             Node digitCount = operands.length > 1 ? right : graph.getConstant(DataType.BIGINT, 0L);
             return graph.applyOperation(
                     function, RoundingKernels.create(function, digitCount instanceof ConstantNode), left, digitCount);
+        }
+        Node bins = function == Function.FLOOR ? LogarithmicFunction.createFloor(left) : null;
+        if (bins != null) {
+            return bins;
         }
         if (function == Function.FLOOR
                 && left.signature instanceof WithConstant(Function scaling, double constant)
@@ -66,6 +72,10 @@ final class Arithmetic {
             }
             if (function == Function.ADD || function == Function.MULTIPLY) {
                 return createFloating(function, new Node[] {right, left});
+            }
+            if (function == Function.DIVIDE) {
+                return graph.applyOperation(
+                        new ConstantDividend(constant), DoubleKernels.createDivisionOf(constant), right);
             }
         }
         return graph.applyOperation(function, DoubleKernels.create(function), operands);

@@ -102,6 +102,7 @@ final class CompactGraph {
      */
     @Nullable
     RowBatch selectRows(Selection rows, int firstConjunct) {
+
         input.sourceSelection = rows;
         input.allRows.setAll(rows.getCount());
         graph.beginBatch(input);
@@ -111,6 +112,7 @@ final class CompactGraph {
 
     void releaseVectors() {
         schedule.releaseAfter(0);
+        graph.releaseScratch();
     }
 
     private Node[] copyNodes(Node[] nodes) {

@@ -4,11 +4,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.sky.Cone;
+import org.skyshard.executor.expression.Arithmetic.WithConstant;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.PredicateKernels;
+import org.skyshard.executor.kernel.ScaledComparison;
 import org.skyshard.plan.Function;
 
 /**
@@ -25,6 +28,17 @@ final class Comparisons {
 
     /** Wraps around if {@code minimum > maximum}. */
     private record IntegerRange(int mask, long minimum, long maximum) {}
+
+    /** The product, in double precision, of a REAL and a constant. */
+    private record ScaledReal(Node value, double factor) {
+        static @Nullable ScaledReal find(Node node) {
+            ScaledReal product = node.signature instanceof WithConstant(Function function, double constant)
+                            && function == Function.MULTIPLY
+                    ? new ScaledReal(Conversions.removeWidening(node.arguments[0]), constant)
+                    : new ScaledReal(Conversions.removeWidening(node), 1);
+            return product.value.type == DataType.REAL ? product : null;
+        }
+    }
 
     /** The operands have one type. */
     static Node create(Comparison comparison, Node left, Node right) {
@@ -49,6 +63,12 @@ final class Comparisons {
         Comparison operator = swaps ? comparison.getConverse() : comparison;
         Node first = Conversions.widen(swaps ? right : left);
         Node second = Conversions.widen(swaps ? left : right);
+        ScaledReal lesser = ScaledReal.find(first);
+        ScaledReal greater = ScaledReal.find(second);
+        if (lesser != null && greater != null && operator == Comparison.LESS) {
+            ScaledComparison kernel = new ScaledComparison(lesser.factor(), greater.factor());
+            return left.graph.applyOperation(kernel, kernel.toOperation(), lesser.value(), greater.value());
+        }
         return left.graph.applyOperation(
                 operator, PredicateKernels.createComparison(operator, first.type), first, second);
     }

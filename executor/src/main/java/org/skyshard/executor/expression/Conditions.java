@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.kernel.Comparison;
+import org.skyshard.executor.kernel.ConstantChoice;
 import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.plan.Function;
 
@@ -70,6 +71,15 @@ public final class Conditions {
         reachable.add(defaultResult);
         Node[] nodes = reachable.toArray(Node[]::new);
         ExpressionGraph graph = defaultResult.graph;
+        if (nodes.length == 3
+                && defaultResult.type == DataType.BIGINT
+                && nodes[1] instanceof ConstantNode first
+                && first.value instanceof Long trueValue
+                && nodes[2] instanceof ConstantNode second
+                && second.value instanceof Long falseValue) {
+            ConstantChoice kernel = new ConstantChoice(trueValue, falseValue);
+            return graph.applyOperation(kernel, kernel.toOperation(), nodes[0]);
+        }
         return graph.intern(Function.CASE, defaultResult.type, nodes, () -> new CaseNode(graph, nodes));
     }
 

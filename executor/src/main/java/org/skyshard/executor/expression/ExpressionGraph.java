@@ -29,15 +29,13 @@ public final class ExpressionGraph {
     /** For one node's use between evaluating its arguments and returning. */
     final RowSelection scratchRows = new RowSelection();
 
-    /** The selection of the view that is being consumed. */
-    final RowSelection viewRows = new RowSelection();
-
     /** By the node that looks the rows up. */
     final Map<Node, RowTests> rowTests = new HashMap<>();
 
     private final Map<NodeKey, Node> nodes = new HashMap<>();
     private final Map<Object, Object> sharedValues = new HashMap<>();
     private final List<VectorBuffer> scratchBuffers = new ArrayList<>();
+    private @Nullable RowSelection viewRows;
     private @Nullable RowBatch input;
     private Selection availableRows = scratchRows;
     private int rowCount;
@@ -62,6 +60,25 @@ public final class ExpressionGraph {
     public void detachInput() {
         input = null;
         sharedValues.clear();
+    }
+
+    /** Returns the selection and the scratch arrays to the pool, which invalidates the selections of the views. */
+    public void releaseScratch() {
+        for (int index = 0; index < scratchBuffers.size(); index++) {
+            scratchBuffers.get(index).release();
+        }
+        if (viewRows != null) {
+            pool.releaseSelection(viewRows);
+            viewRows = null;
+        }
+    }
+
+    /** Returns the selection of the view that is being consumed. */
+    RowSelection getViewRows() {
+        if (viewRows == null) {
+            viewRows = pool.acquireSelection();
+        }
+        return viewRows;
     }
 
     public Node getInputNode(int columnIndex, DataType type) {

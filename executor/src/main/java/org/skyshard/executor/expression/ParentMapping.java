@@ -21,6 +21,9 @@ public final class ParentMapping {
     private int[] runOffsets = new int[1];
     private int[] runParents = new int[0];
 
+    private int[] childOffsets = runParents;
+    private int parentBatchStart;
+    private int firstRow;
     private int runCount;
     private int rowCount;
 
@@ -43,7 +46,9 @@ public final class ParentMapping {
             runParents = new int[2 * parentCount];
             runOffsets = new int[2 * parentCount + 1];
         }
-        int firstRow = childOffsets[firstParent];
+        this.childOffsets = childOffsets;
+        this.parentBatchStart = parentBatchStart;
+        firstRow = childOffsets[firstParent];
         int count = 0;
         for (int parent = firstParent; parent < endParent; parent++) {
             runParents[count] = parent - parentBatchStart;
@@ -120,13 +125,17 @@ public final class ParentMapping {
         int wordCount = Bitmaps.getWordCount(rowCount);
         Arrays.fill(childBits, 0, wordCount, 0);
         // Marks the rows at which the bit changes; a prefix XOR then fills the runs without a branch for each.
+        int firstParent = runParents[0];
+        int lastParent = runParents[runCount - 1];
         long previousBit = 0;
-        for (int run = 0; run < runCount; run++) {
-            int parent = runParents[run];
-            long bit = parentBits[parent >>> 6] >>> parent & 1;
-            int row = runOffsets[run];
-            childBits[row >>> 6] |= (bit ^ previousBit) << row;
-            previousBit = bit;
+        for (int word = firstParent >>> 6; word <= lastParent >>> 6; word++) {
+            long bits = parentBits[word] & (word == firstParent >>> 6 ? -1L << firstParent : -1L);
+            long changes = (bits ^ (bits << 1 | previousBit)) & (word == lastParent >>> 6 ? -1L >>> ~lastParent : -1L);
+            previousBit = bits >>> 63;
+            for (; changes != 0; changes &= changes - 1) {
+                int row = childOffsets[parentBatchStart + (word << 6) + Long.numberOfTrailingZeros(changes)] - firstRow;
+                childBits[row >>> 6] ^= 1L << row;
+            }
         }
         long carry = 0;
         for (int word = 0; word < wordCount; word++) {

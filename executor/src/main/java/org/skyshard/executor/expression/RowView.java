@@ -25,7 +25,7 @@ public class RowView implements RowBatch {
         this.graph = graph;
         this.conjuncts = conjuncts;
         this.columns = columns;
-        selection = graph.viewRows;
+        selection = graph.getAvailableRows();
     }
 
     public ExpressionGraph getGraph() {
@@ -50,8 +50,8 @@ public class RowView implements RowBatch {
     /** Keeps the selected rows that satisfy conjuncts {@code [first, end)}, and returns true if any remains. */
     final boolean applyConjuncts(int first, int end) {
         for (int index = first; index < end && selection.getCount() > 0; index++) {
-            selection = graph.viewRows.setIntersection(
-                    selection, conjuncts[index].evaluateBitmap(selection), getRowCount());
+            selection = graph.getViewRows()
+                    .setIntersection(selection, conjuncts[index].evaluateBitmap(selection), getRowCount());
         }
         return selection.getCount() > 0;
     }

@@ -30,7 +30,9 @@ public final class CompiledFragment implements Fragment {
     private volatile @Nullable ViewPlan views;
 
     public CompiledFragment(Stage stage, FragmentContext context) {
-        this.stage = stage;
+        this.stage = stage.toBuilder()
+                .setRoot(new ParentJoinRewriter(new ViewPlan(stage, context)).rewriteTree(stage.getRoot()))
+                .build();
         this.context = context;
     }
 

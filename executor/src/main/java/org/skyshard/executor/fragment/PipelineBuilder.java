@@ -9,7 +9,6 @@ import org.skyshard.executor.aggregate.AggregateOperators;
 import org.skyshard.executor.expand.CellExpandOperator;
 import org.skyshard.executor.expand.ExpandOperator;
 import org.skyshard.executor.join.JoinBuild;
-import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.neighbor.ChunkNeighborJoin;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.sort.LimitOperator;
@@ -35,7 +34,6 @@ final class PipelineBuilder {
     private final FragmentContext context;
     private final ViewPlan views;
     private final Supplier<ChunkData> currentChunk;
-    private final BufferPool pool = new BufferPool();
 
     PipelineBuilder(CompiledFragment fragment, Supplier<ChunkData> currentChunk) {
         this.fragment = fragment;
@@ -55,8 +53,7 @@ final class PipelineBuilder {
             boolean runsEarly = isBuild && source.getScan().getTable().equals(fragment.getSliceTable());
             return addPipeline(source, node, downstream, runsEarly ? firstPass : Math.max(firstPass, MAIN_PASS));
         }
-        Operator next =
-                source != node || source.hasScan() ? new ViewOperator(views, node, pool, downstream) : downstream;
+        Operator next = source != node || source.hasScan() ? new ViewOperator(views, node, downstream) : downstream;
         return switch (source.getKindCase()) {
             case SCAN, STAGE_INPUT, VALUES -> addPipeline(source, source, next, firstPass);
             case JOIN, NEIGHBOR_JOIN -> addJoin(source, next, firstPass, isBuild);

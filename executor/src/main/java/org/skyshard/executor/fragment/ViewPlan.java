@@ -88,7 +88,10 @@ final class ViewPlan {
             joins.put(node, new ViewJoin.SingleRow(values));
         }
         for (int key = 0; key < join.getLeftKeysCount() && !joins.containsKey(node); key++) {
-            ViewJoin view = isParentKey(node, key) ? new ViewJoin.Parent(key) : findDimension(node, key);
+            ViewJoin view =
+                    isChildOfParent(node.getInputs(0), join.getLeftKeys(key), node.getInputs(1), join.getRightKeys(key))
+                            ? new ViewJoin.Parent(key)
+                            : findDimension(node, key);
             if (view != null) {
                 joins.put(node, view);
             }
@@ -99,14 +102,15 @@ final class ViewPlan {
         return key < join.getNullsEqualCount() && join.getNullsEqual(key);
     }
 
-    /** Whether NULL matches NULL is irrelevant, because a parent's ID is never NULL. */
-    private boolean isParentKey(PlanNode node, int key) {
-        PlanNode left = node.getInputs(0);
-        PlanNode right = node.getInputs(1);
-        return isSliceId(left, node.getJoin().getLeftKeys(key))
-                && isSliceId(right, node.getJoin().getRightKeys(key))
-                && !findSource(left).getScan().getTable().equals(sliceTable)
-                && findSource(right).getScan().getTable().equals(sliceTable);
+    /**
+     * Returns true if the views are of a child table's slice and of its parent's, and the columns are the parent ID.
+     * Whether NULL matches NULL is irrelevant to a join on those, because a parent's ID is never NULL.
+     */
+    boolean isChildOfParent(PlanNode child, int childColumn, PlanNode parent, int parentColumn) {
+        return isSliceId(child, childColumn)
+                && isSliceId(parent, parentColumn)
+                && !findSource(child).getScan().getTable().equals(sliceTable)
+                && findSource(parent).getScan().getTable().equals(sliceTable);
     }
 
     private boolean isSliceId(PlanNode view, int column) {

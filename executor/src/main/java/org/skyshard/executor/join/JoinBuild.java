@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.Clusters;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.executor.spill.RowCopier;
@@ -31,6 +33,7 @@ public final class JoinBuild implements Operator {
 
     private final ExecutionContext context;
     private final MemoryReservation memory;
+    private final RowSelection firstRows = new RowSelection();
     private BatchBuilder rows;
     private @Nullable JoinTable table;
     private int tableRowCount;
@@ -71,7 +74,7 @@ public final class JoinBuild implements Operator {
                     RowCopier.viewColumns(batch, rows.getColumnCount()), selection.getRows(), selection.getCount());
             return;
         }
-        RowCopier.appendSelected(batch, rows);
+        RowCopier.appendSubset(batch, selectNeededRows(batch), rows);
         if (!memory.tryResize(definition.estimateTableBytes(rows))) {
             spillRows();
         }
@@ -110,6 +113,18 @@ public final class JoinBuild implements Operator {
         rows = new BatchBuilder(definition.rightTypes());
         reset();
         memory.close();
+    }
+
+    /** Of the rows with one parent ID, a semi or anti join on that ID alone needs only the first. */
+    private Selection selectNeededRows(RowBatch batch) {
+        RowBatch.Runs runs = definition.testsOneKey()
+                ? batch.getRuns(definition.getRightKeys().getFirst())
+                : null;
+        if (runs == null) {
+            return batch.getSelection();
+        }
+        Clusters clusters = Clusters.createFromRuns(runs, batch.getSelection(), batch.getRowCount());
+        return firstRows.setRows(clusters.firstRows(), clusters.getCount(), batch.getRowCount());
     }
 
     private void spillRows() {

@@ -48,6 +48,11 @@ public record JoinDefinition(
         return type == JoinType.SEMI || type == JoinType.ANTI;
     }
 
+    /** Returns true if the join only tests whether the right input has a row with a left row's one key. */
+    boolean testsOneKey() {
+        return isExistenceJoin() && condition == null && getRightKeys().size() == 1;
+    }
+
     boolean keepsUnmatchedLeftRows() {
         return type == JoinType.LEFT || type == JoinType.FULL;
     }

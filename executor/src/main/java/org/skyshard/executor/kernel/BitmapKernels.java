@@ -69,15 +69,21 @@ final class BitmapKernels {
     /** Tests {@code (value & mask) - minimum <= width}, without sign. */
     static void testRange(int[] values, int mask, int minimum, int width, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        long word = 0;
-        for (int row = 0; row < wordCount << 6; row += INTS.length()) {
-            long lanes = IntVector.fromArray(INTS, values, row)
-                    .and(mask)
-                    .sub(minimum)
-                    .compare(VectorOperators.ULE, width)
-                    .toLong();
-            word = word >>> INTS.length() | lanes << -INTS.length();
-            bitmap[row >>> 6] = word;
+        // Flipping the sign bits makes the comparison a signed one, for which AVX2 has an instruction.
+        IntVector masks = IntVector.broadcast(INTS, mask);
+        IntVector minima = IntVector.broadcast(INTS, minimum ^ Integer.MIN_VALUE);
+        IntVector widths = IntVector.broadcast(INTS, width ^ Integer.MIN_VALUE);
+        for (int word = 0; word < wordCount; word++) {
+            long outside = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                outside |= IntVector.fromArray(INTS, values, (word << 6) + lane)
+                                .and(masks)
+                                .sub(minima)
+                                .compare(VectorOperators.GT, widths)
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = ~outside;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;
@@ -169,15 +175,17 @@ final class BitmapKernels {
     /** Tests bit {@code code + 1} of {@code table}. */
     static void lookUpSmallTable(int table, int[] codes, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
-        long word = 0;
-        for (int row = 0; row < wordCount << 6; row += INTS.length()) {
-            long lanes = IntVector.broadcast(INTS, Integer.rotateRight(table, 1))
-                    .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, codes, row))
-                    .and(1)
-                    .compare(VectorOperators.NE, 0)
-                    .toLong();
-            word = word >>> INTS.length() | lanes << -INTS.length();
-            bitmap[row >>> 6] = word;
+        // Shifting left by a code moves its bit into the sign.
+        IntVector tables = IntVector.broadcast(INTS, Integer.reverse(Integer.rotateRight(table, 1)));
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                bits |= tables.lanewise(VectorOperators.LSHL, IntVector.fromArray(INTS, codes, (word << 6) + lane))
+                                .lt(0)
+                                .toLong()
+                        << lane;
+            }
+            bitmap[word] = bits;
         }
         if ((rowCount & 63) != 0) {
             long bits = 0;

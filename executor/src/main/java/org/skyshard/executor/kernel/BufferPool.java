@@ -1,6 +1,7 @@
 package org.skyshard.executor.kernel;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.operator.RowSelection;
 
 /**
@@ -10,20 +11,45 @@ import org.skyshard.executor.operator.RowSelection;
 public final class BufferPool {
     private static final int SPARE_ROW_COUNT = 64;
 
-    final ArrayDeque<double[]> doubles = new ArrayDeque<>(0);
-    final ArrayDeque<float[]> floats = new ArrayDeque<>(0);
-    final ArrayDeque<long[]> longs = new ArrayDeque<>(0);
-    final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
-    final ArrayDeque<long[]> bitmaps = new ArrayDeque<>(0);
-    private final ArrayDeque<RowSelection> selections = new ArrayDeque<>(0);
+    private static final ThreadLocal<FreeArrays> THREAD_ARRAYS = ThreadLocal.withInitial(FreeArrays::new);
+
+    /**
+     * Uses the free arrays of whichever thread calls it, so that the operators of all queries retain one set for each
+     * thread. Its users must release their arrays after every batch.
+     */
+    public static final BufferPool CURRENT_THREAD = new BufferPool(null);
+
+    private final @Nullable FreeArrays ownArrays;
+
+    static final class FreeArrays {
+        final ArrayDeque<double[]> doubles = new ArrayDeque<>(0);
+        final ArrayDeque<float[]> floats = new ArrayDeque<>(0);
+        final ArrayDeque<long[]> longs = new ArrayDeque<>(0);
+        final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
+        final ArrayDeque<long[]> bitmaps = new ArrayDeque<>(0);
+        final ArrayDeque<RowSelection> selections = new ArrayDeque<>(0);
+    }
+
+    public BufferPool() {
+        this(new FreeArrays());
+    }
+
+    private BufferPool(@Nullable FreeArrays ownArrays) {
+        this.ownArrays = ownArrays;
+    }
+
+    FreeArrays getFreeArrays() {
+        return ownArrays != null ? ownArrays : THREAD_ARRAYS.get();
+    }
 
     /** Returns a selection with arbitrary contents. The caller may drop it instead of releasing it. */
     public RowSelection acquireSelection() {
-        return selections.isEmpty() ? new RowSelection() : selections.removeLast();
+        RowSelection selection = getFreeArrays().selections.pollLast();
+        return selection != null ? selection : new RowSelection();
     }
 
     public void releaseSelection(RowSelection selection) {
-        selections.addLast(selection);
+        getFreeArrays().selections.addLast(selection);
     }
 
     /** Rounds up so that batches of slightly different sizes, with a few spare rows, reuse the same arrays. */

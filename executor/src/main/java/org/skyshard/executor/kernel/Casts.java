@@ -126,12 +126,15 @@ public final class Casts {
     }
 
     private static ColumnVector convertFloatsToDoubles(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        float[] values = ((FloatColumn) arguments[0]).values();
         double[] results = output.getDoubles(rowCount);
+        widenFloats(((FloatColumn) arguments[0]).values(), rowCount, results);
+        return new DoubleColumn(results);
+    }
+
+    static void widenFloats(float[] values, int rowCount, double[] results) {
         for (int row = 0; row < rowCount; row++) {
             results[row] = values[row];
         }
-        return new DoubleColumn(results);
     }
 
     private static ColumnVector copyInts(ColumnVector[] arguments, int rowCount, VectorBuffer output) {

@@ -152,6 +152,25 @@ public final class DoubleKernels {
         });
     }
 
+    /** Returns {@code constant / value}. */
+    public static Operation createDivisionOf(double constant) {
+        return createUnary(2 * SIMD_NANOS, (values, rowCount, results) -> divide(constant, values, rowCount, results));
+    }
+
+    private static void divide(double left, double[] right, int rowCount, double[] results) {
+        int row = 0;
+        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+            DoubleVector divisor = DoubleVector.fromArray(DOUBLES, right, row);
+            DoubleVector.broadcast(DOUBLES, left)
+                    .div(divisor)
+                    .blend(Double.NaN, divisor.compare(VectorOperators.EQ, 0.0))
+                    .intoArray(results, row);
+        }
+        for (; row < rowCount; row++) {
+            results[row] = right[row] == 0 ? Double.NaN : left / right[row];
+        }
+    }
+
     private static void divide(double[] left, double[] right, int rowCount, double[] results) {
         int row = 0;
         for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {

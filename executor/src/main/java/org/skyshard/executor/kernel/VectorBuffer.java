@@ -31,7 +31,8 @@ public final class VectorBuffer {
     }
 
     public double[] getDoubles(int rowCount) {
-        double[] array = doubles != null ? doubles : pool.doubles.pollLast();
+        double[] array =
+                doubles != null ? doubles : pool.getFreeArrays().doubles.pollLast();
         if (array == null || array.length < rowCount) {
             array = new double[BufferPool.getCapacity(rowCount)];
         }
@@ -40,7 +41,7 @@ public final class VectorBuffer {
     }
 
     public float[] getFloats(int rowCount) {
-        float[] array = floats != null ? floats : pool.floats.pollLast();
+        float[] array = floats != null ? floats : pool.getFreeArrays().floats.pollLast();
         if (array == null || array.length < rowCount) {
             array = new float[BufferPool.getCapacity(rowCount)];
         }
@@ -49,7 +50,7 @@ public final class VectorBuffer {
     }
 
     public long[] getLongs(int rowCount) {
-        long[] array = longs != null ? longs : pool.longs.pollLast();
+        long[] array = longs != null ? longs : pool.getFreeArrays().longs.pollLast();
         if (array == null || array.length < rowCount) {
             array = new long[BufferPool.getCapacity(rowCount)];
         }
@@ -58,7 +59,7 @@ public final class VectorBuffer {
     }
 
     public int[] getInts(int rowCount) {
-        int[] array = ints != null ? ints : pool.ints.pollLast();
+        int[] array = ints != null ? ints : pool.getFreeArrays().ints.pollLast();
         if (array == null || array.length < rowCount) {
             array = new int[BufferPool.getCapacity(rowCount)];
         }
@@ -67,7 +68,7 @@ public final class VectorBuffer {
     }
 
     public long[] getBitmap(int rowCount) {
-        long[] array = bitmap != null ? bitmap : pool.bitmaps.pollLast();
+        long[] array = bitmap != null ? bitmap : pool.getFreeArrays().bitmaps.pollLast();
         if (array == null || array.length < Bitmaps.getWordCount(rowCount)) {
             array = Bitmaps.allocate(BufferPool.getCapacity(rowCount));
         }
@@ -91,23 +92,23 @@ public final class VectorBuffer {
     /** Returns the arrays to the pool, which invalidates every vector built on them. */
     public void release() {
         if (bitmap != null) {
-            pool.bitmaps.addLast(bitmap);
+            pool.getFreeArrays().bitmaps.addLast(bitmap);
             bitmap = null;
         }
         if (doubles != null) {
-            pool.doubles.addLast(doubles);
+            pool.getFreeArrays().doubles.addLast(doubles);
             doubles = null;
         }
         if (floats != null) {
-            pool.floats.addLast(floats);
+            pool.getFreeArrays().floats.addLast(floats);
             floats = null;
         }
         if (longs != null) {
-            pool.longs.addLast(longs);
+            pool.getFreeArrays().longs.addLast(longs);
             longs = null;
         }
         if (ints != null) {
-            pool.ints.addLast(ints);
+            pool.getFreeArrays().ints.addLast(ints);
             ints = null;
         }
     }

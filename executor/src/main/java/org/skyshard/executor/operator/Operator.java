@@ -16,6 +16,11 @@ public interface Operator extends AutoCloseable {
         return false;
     }
 
+    /** Returns true if the operator's time grows with a batch's unselected rows, so that removing them first pays. */
+    default boolean prefersCompactBatches() {
+        return false;
+    }
+
     /** Releases this operator's memory and spill files. */
     @Override
     default void close() {}

@@ -87,7 +87,9 @@ final class ScanPass {
                         instance.getFragment().getContext().getIdColumn(name)));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
         table.consumers.add(new Consumer(
-                address, new AdaptiveView(view), pipeline.source().getScan().getColumnsList()));
+                address,
+                new AdaptiveView(view, pipeline.head().prefersCompactBatches()),
+                pipeline.source().getScan().getColumnsList()));
     }
 
     /** Call it once, after the last pipeline is added. */
@@ -183,6 +185,7 @@ final class ScanPass {
         table.graph.beginBatch(batch);
         for (int index = 0; index < table.consumers.size(); index++) {
             AdaptiveView view = table.consumers.get(index).view();
+
             execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
                 instance.getFragment().getContext().checkCancelled();
                 RowBatch rows = pipeline.head().isSatisfied() ? null : view.selectRows();

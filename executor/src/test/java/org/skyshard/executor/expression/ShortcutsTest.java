@@ -24,6 +24,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
@@ -66,6 +67,68 @@ class ShortcutsTest {
                     cut,
                     new Batch(values.length, List.of(new FloatColumn(values))),
                     row -> ReferenceEvaluator.evaluate(cut, List.of(values[row])));
+        }
+    }
+
+    @Test
+    void binsALogarithmExactlyAtTheEdgesOfItsBins() {
+        Expression flux = createCast(createColumn(0, REAL), DOUBLE);
+        for (int trial = 0; trial < 600; trial++) {
+            double offset = random.nextGaussian() * Math.pow(10, random.nextInt(-1, 4));
+            double scale = random.nextGaussian() * Math.pow(10, random.nextInt(-2, 3));
+            Expression shifted = createCall(
+                    DOUBLE,
+                    Function.SUBTRACT,
+                    offset,
+                    createCall(DOUBLE, trial % 2 == 0 ? Function.LOG10 : Function.LN, flux));
+            Expression bin = createCall(
+                    DOUBLE,
+                    Function.FLOOR,
+                    trial % 3 == 0
+                            ? createCall(DOUBLE, Function.DIVIDE, shifted, 1 / scale)
+                            : createCall(DOUBLE, Function.MULTIPLY, shifted, scale));
+            float[] values = createExtremeFloats();
+            for (int row = 0; row < ROW_COUNT; row += 2) {
+                double edge = Math.rint((offset - random.nextDouble(-38, 38)) * scale);
+                float atEdge = (float) Math.pow(trial % 2 == 0 ? 10 : Math.E, offset - edge / scale);
+                values[row] = atEdge + Math.ulp(atEdge) * (random.nextInt(-2, 3) << random.nextInt(10));
+            }
+            verifyRows(
+                    bin,
+                    new Batch(ROW_COUNT, List.of(new FloatColumn(values))),
+                    row -> Float.isNaN(values[row]) ? null : ReferenceEvaluator.evaluate(bin, List.of(values[row])));
+        }
+    }
+
+    @Test
+    void comparesScaledRealsInDoublePrecision() {
+        for (int trial = 0; trial < 200; trial++) {
+            double factor = trial % 7 == 0 ? 2 : random.nextGaussian() * Math.pow(10, random.nextInt(-20, 20));
+            float[] left = new float[ROW_COUNT];
+            float[] right = new float[ROW_COUNT];
+            float[] extremes = createExtremeFloats();
+            for (int row = 0; row < ROW_COUNT; row++) {
+                left[row] = (float) random.nextGaussian();
+                right[row] = (float) random.nextGaussian();
+            }
+
+            for (int row = trial % 2; row < ROW_COUNT; row += 2) {
+                right[row] = extremes[row];
+                float product = (float) (right[row] * factor);
+                left[row] = random.nextInt(3) == 0
+                        ? extremes[ROW_COUNT - 1 - row]
+                        : product + Math.ulp(product) * random.nextInt(-2, 3);
+            }
+            Comparison comparison = Comparison.values()[2 + trial % 4];
+            verifyRows(
+                    createTest(
+                            Function.valueOf(comparison.name()),
+                            createCast(createColumn(0, REAL), DOUBLE),
+                            createCall(DOUBLE, Function.MULTIPLY, factor, createCast(createColumn(1, REAL), DOUBLE))),
+                    new Batch(ROW_COUNT, List.of(new FloatColumn(left), new FloatColumn(right))),
+                    row -> Float.isNaN(left[row]) || Float.isNaN(right[row])
+                            ? null
+                            : comparison.testOrder(Double.compare(left[row] + 0.0, right[row] * factor + 0.0)));
         }
     }
 
@@ -155,6 +218,27 @@ class ShortcutsTest {
                             ra[row]));
             verifyRows(createCast(RA, BIGINT), positions, row -> (long) Math.rint(ra[row]));
         }
+    }
+
+    /** Returns arbitrary bit patterns, a quarter of them special values. */
+    private float[] createExtremeFloats() {
+        float[] specials = {
+            0,
+            -0f,
+            Float.NaN,
+            Float.MIN_VALUE,
+            Float.MIN_NORMAL,
+            Float.MAX_VALUE,
+            Float.POSITIVE_INFINITY,
+            Float.NEGATIVE_INFINITY
+        };
+        float[] values = new float[ROW_COUNT];
+        for (int row = 0; row < ROW_COUNT; row++) {
+            values[row] = random.nextInt(4) == 0
+                    ? specials[random.nextInt(specials.length)]
+                    : Float.intBitsToFloat(random.nextInt());
+        }
+        return values;
     }
 
     /** Centers are often at a pole, at the edge of the polar zone, or at the edge of a base cell. */

@@ -9,6 +9,9 @@ import org.skyshard.common.vector.ColumnVector;
 
 /** Assembles a range of rows from the spans of the pages that it touches, in arrays that the next read reuses. */
 abstract class ColumnDecoder implements ColumnReader {
+    /** Vector loops, in decoding and in the consumers, may pass the last row by this much. */
+    private static final int SPARE_ROW_COUNT = 64;
+
     final PageCursor page = new PageCursor();
     final DataType type;
 
@@ -40,7 +43,7 @@ abstract class ColumnDecoder implements ColumnReader {
         if (rowCount > capacity) {
             // Batches that end on a parent's last row vary in size; the slack avoids most reallocations.
             capacity = Bitmaps.getWordCount(rowCount + (rowCount >> 3)) * Long.SIZE;
-            allocate(capacity);
+            allocate(capacity + SPARE_ROW_COUNT);
         }
         hasNulls = false;
         for (int decoded = 0; decoded < rowCount; ) {

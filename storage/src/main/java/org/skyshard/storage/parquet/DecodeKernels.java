@@ -14,9 +14,6 @@ final class DecodeKernels {
 
     static final long NULL_LONG = 0x7FF8000000000000L;
 
-    /** {@link #expandFloats} may overwrite this many elements after its last row. */
-    static final int SPARE_ROW_COUNT = Byte.SIZE;
-
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
@@ -72,7 +69,7 @@ final class DecodeKernels {
         }
     }
 
-    /** Spreads consecutive values over the rows whose bit is set in {@code validity}, and stores NaN in the others. */
+    /** Spreads consecutive values over the rows whose bit is set in {@code validity}, and stores NaN in the others. The target needs 8 spare elements. */
     static void expandFloats(
             byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
         if (!VECTORIZED) {

@@ -31,7 +31,7 @@ final class NumberDecoder extends ColumnDecoder {
     @Override
     void allocate(int rowCapacity) {
         values = switch (type) {
-            case REAL -> new float[rowCapacity + DecodeKernels.SPARE_ROW_COUNT];
+            case REAL -> new float[rowCapacity];
             case DOUBLE -> new double[rowCapacity];
             default -> width == Integer.BYTES ? new int[rowCapacity] : new long[rowCapacity];
         };
