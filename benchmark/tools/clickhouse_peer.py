@@ -17,6 +17,7 @@ from run_files import Catalog, Record, connect_duckdb, describe_columns, quote_t
 
 TYPES = {"BOOLEAN": "Bool", "SMALLINT": "Int16", "INTEGER": "Int32", "BIGINT": "Int64", "FLOAT": "Float32", "DOUBLE": "Float64"}
 SORT_KEYS = {"object": "object_id", "detection": "object_id", "visit": "visit_id"}
+PARTITION_COUNT = 8
 VISIT_JOIN = " JOIN visit AS v ON v.visit_id = d.visit_id"
 # The condition cache would remember a predicate's granules from the warm-up.
 SETTINGS = ("group_by_use_nulls = 1, prefer_column_name_to_alias = 1, use_query_condition_cache = 0,"
@@ -54,16 +55,16 @@ class ClickHousePeer:
 
     def load_table(self, table: str, columns: str, files: Sequence[str], link_directory: Path) -> None:
         link_files(files, link_directory, os.symlink)
-        # A merge needs space for a second copy of its parts, so detection has partitions. They are ranges of the sort key.
-        partition = "PARTITION BY bitShiftRight(object_id, 57) % 8" if table == "detection" else ""
-        self.execute_statements([
-            f"CREATE TABLE {table} ({columns}) ENGINE = MergeTree {partition} ORDER BY {SORT_KEYS[table]}"
-            " SETTINGS old_parts_lifetime = 0, cleanup_delay_period = 1, max_cleanup_delay_period = 1",
-            f"INSERT INTO {table} SELECT * FROM file({quote_text(link_directory / '*.parquet')}, Parquet)"
-            f" SETTINGS max_insert_threads = {max(1, self.thread_count // 4)}, min_insert_block_size_rows = 8000000,"
-            " min_insert_block_size_bytes = 0"])
-        partitions = [f"PARTITION {index}" for index in range(8)] if partition else [""]
-        self.send_queries([{"sql": f"OPTIMIZE TABLE {table} {each} FINAL"} for each in partitions], 2, 0)
+        # Each partition is inserted as one block, which becomes one sorted part: merging would need a second copy on disk.
+        # The generator's IDs lie between 2^60 and 2^61, so the partitions are ranges of the sort key.
+        partition = f"bitShiftRight(object_id, 57) % {PARTITION_COUNT}"
+        conditions = [f"{partition} = {index}" for index in range(PARTITION_COUNT)] if table == "detection" else ["true"]
+        self.execute_statements([f"CREATE TABLE {table} ({columns}) ENGINE = MergeTree"
+                                 f" {f'PARTITION BY {partition}' if table == 'detection' else ''} ORDER BY {SORT_KEYS[table]}"])
+        source = f"file({quote_text(link_directory / '*.parquet')}, Parquet)"
+        self.send_queries([{"sql": f"INSERT INTO {table} SELECT * FROM {source} WHERE {condition} SETTINGS max_insert_threads = 1,"
+                                   " min_insert_block_size_rows = 1000000000, min_insert_block_size_bytes = 0"}
+                           for condition in conditions], 4, 0)
 
     def list_variants(self, adql: str) -> dict[str, str]:
         sql = translate_query(adql, CLICKHOUSE).replace("object AS o JOIN detection AS d", "detection AS d JOIN object AS o")

@@ -40,9 +40,9 @@ def print_classes(comparison: Record) -> None:
 
 def print_templates(comparison: Record) -> None:
     engines = {name: engine["lone_seconds"] for name, engine in comparison["engines"].items() if engine["lone_seconds"]}
-    print("milliseconds alone:", *engines)
-    for template in sorted(comparison["classes"], key=comparison["classes"].get):
-        print(template, *(f"{median(seconds[template]) * 1000:.0f}" for seconds in engines.values()))
+    rows = [f"{template} " + " ".join(f"{median(seconds[template]) * 1000:.0f}" for seconds in engines.values())
+            for template in sorted(comparison["classes"], key=lambda each: (comparison["classes"][each], each))]
+    print("\n".join([f"milliseconds alone: {' '.join(engines)}", *rows]))
 
 
 def main() -> None:

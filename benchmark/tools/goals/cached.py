@@ -113,19 +113,20 @@ def measure_costly_query(session: Session) -> None:
     print(" " + describe_slowdowns_against(report, alone_seconds), flush=True)
 
 
-def download_table(url: str, result_format: str, as_job: bool) -> tuple[int, float]:
-    """Return the bytes, and the seconds from the request to the last byte."""
+def download_table(url: str, result_format: str, as_job: bool) -> tuple[int, float, float]:
+    """Return the bytes, and the seconds from the request to the response's headers and to its last byte."""
     sql, buffer, byte_count, start = "SELECT * FROM object", bytearray(1 << 20), 0, time.monotonic()
     job_url = submit_job(url, sql, result_format) if as_job else None
     while job_url and not wait_for_job(job_url, 30):
         pass
     with urllib.request.urlopen(f"{job_url}/results/result") if job_url else open_query(url, sql, result_format) as response:
+        header_seconds = time.monotonic() - start
         while length := response.readinto(buffer):
             byte_count += length
     seconds = time.monotonic() - start
     if job_url:
         delete_job(job_url)
-    return byte_count, seconds
+    return byte_count, header_seconds, seconds
 
 
 def measure_extraction(session: Session) -> None:
@@ -133,8 +134,8 @@ def measure_extraction(session: Session) -> None:
     session.start_warm_cluster()
     for result_format, as_job in (("parquet", False), ("parquet", True), ("votable", False)):
         downloads = [download_table(session.url, result_format, as_job) for _ in range(session.arguments.repetitions)]
-        print(f"{result_format} {'async' if as_job else 'sync'}, {downloads[0][0] / 1e9:.2f} GB, MB/s:",
-              *(f"{byte_count / seconds / 1e6:.0f}" for byte_count, seconds in downloads), flush=True)
+        print(f"{result_format} {'async' if as_job else 'sync'}, {downloads[0][0] / 1e9:.2f} GB, MB/s (s to headers):",
+              *(f"{size / seconds / 1e6:.0f} ({header_seconds:.1f})" for size, header_seconds, seconds in downloads), flush=True)
 
 
 def measure_lookups(session: Session) -> None:
