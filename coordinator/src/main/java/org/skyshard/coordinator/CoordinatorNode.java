@@ -38,6 +38,9 @@ public final class CoordinatorNode implements AutoCloseable {
     public CoordinatorNode(NodeRuntime runtime) {
         this.runtime = runtime;
         NodeHealth health = new NodeHealth(runtime);
+        runtime.getRemoteFiles()
+                .setReachabilityFilter(
+                        node -> health.findSurvivingNode(node.id()).isPresent());
         ClusterClock clock = new ClusterClock(runtime, health);
         PartialLeases leases = new PartialLeases(health);
         AttachedTables attachedTables = new AttachedTables();

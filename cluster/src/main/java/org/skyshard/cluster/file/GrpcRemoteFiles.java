@@ -7,6 +7,7 @@ import io.grpc.stub.BlockingClientCall;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.CopyFileRequest;
@@ -19,8 +20,10 @@ import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
-/** {@link RemoteFiles} over the file service. A call also ends when its node leaves the membership. */
+/** {@link RemoteFiles} over the file service. A call also ends when its node leaves the membership or is unreachable. */
 public final class GrpcRemoteFiles implements RemoteFiles {
     static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -29,6 +32,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     private final RpcChannels channels;
     private final Membership membership;
+    private volatile Predicate<NodeInfo> reachabilityFilter = _ -> true;
 
     public GrpcRemoteFiles(RpcChannels channels, Membership membership) {
         this.channels = channels;
@@ -42,7 +46,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setOffset(offset)
                 .setLength(length)
                 .build();
-        return new RemoteFileStream(createStub(node).readFile(request), node, membership, STALL_TIMEOUT);
+        return new RemoteFileStream(
+                createStub(node).readFile(request), node, () -> checkAvailable(node), STALL_TIMEOUT);
     }
 
     /** Streams a file from {@code offset} on, after the holder has verified all of it. */
@@ -54,12 +59,12 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setExpected(file.toMessage())
                 .build();
         return new RemoteFileStream(
-                createStub(node).readFile(request), node, membership, computeTimeout(file.sizeBytes()));
+                createStub(node).readFile(request), node, () -> checkAvailable(node), computeTimeout(file.sizeBytes()));
     }
 
     @Override
     public FileInfo putFile(NodeInfo node, String name, byte[] data) {
-        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileRegistered(membership, node, () -> {
+        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(() -> checkAvailable(node), () -> {
             BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
                     .withDeadlineAfter(computeTimeout(data.length))
                     .putFile();
@@ -85,9 +90,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .addAllSources(Lists.transform(sources, NodeInfo::toMessage))
                 .build();
         Duration timeout = computeTimeout(file.sizeBytes()).multipliedBy(sources.size() + 1L);
-        NodeCalls.callWhileRegistered(
-                membership,
-                target,
+        NodeCalls.callWhileAvailable(
+                () -> checkAvailable(target),
                 () -> createStub(target).withDeadlineAfter(timeout).copyFile(request));
     }
 
@@ -98,9 +102,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setVerifyChecksum(verifyChecksum)
                 .build();
         Duration timeout = computeTimeout(verifyChecksum ? file.sizeBytes() : 0);
-        return NodeCalls.callWhileRegistered(
-                        membership,
-                        node,
+        return NodeCalls.callWhileAvailable(
+                        () -> checkAvailable(node),
                         () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request))
                 .getIntact();
     }
@@ -109,10 +112,25 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     public void deleteByPrefix(NodeInfo node, String prefix) {
         DeleteFilesRequest request =
                 DeleteFilesRequest.newBuilder().setPrefix(prefix).build();
-        NodeCalls.callWhileRegistered(
-                membership,
-                node,
+        NodeCalls.callWhileAvailable(
+                () -> checkAvailable(node),
                 () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).deleteFiles(request));
+    }
+
+    @Override
+    public void setReachabilityFilter(Predicate<NodeInfo> isReachable) {
+        reachabilityFilter = isReachable;
+    }
+
+    boolean isReachable(NodeInfo node) {
+        return reachabilityFilter.test(node);
+    }
+
+    private void checkAvailable(NodeInfo node) {
+        NodeCalls.checkRegistered(membership, node);
+        if (!isReachable(node)) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "node " + node.id() + " does not answer probes");
+        }
     }
 
     private static Duration computeTimeout(long sizeBytes) {

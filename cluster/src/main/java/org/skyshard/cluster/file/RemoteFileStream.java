@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.rpc.NodeCalls;
@@ -20,15 +19,18 @@ import org.skyshard.common.SkyshardException;
 final class RemoteFileStream extends BulkInputStream {
     private final BlockingClientCall<?, FileBlock> call;
     private final NodeInfo node;
-    private final Membership membership;
+    private final Runnable availabilityCheck;
     private Duration stallTimeout;
     private ByteBuffer block = ByteBuffer.allocate(0);
 
     RemoteFileStream(
-            BlockingClientCall<?, FileBlock> call, NodeInfo node, Membership membership, Duration firstBlockTimeout) {
+            BlockingClientCall<?, FileBlock> call,
+            NodeInfo node,
+            Runnable availabilityCheck,
+            Duration firstBlockTimeout) {
         this.call = call;
         this.node = node;
-        this.membership = membership;
+        this.availabilityCheck = availabilityCheck;
         stallTimeout = firstBlockTimeout;
     }
 
@@ -58,7 +60,7 @@ final class RemoteFileStream extends BulkInputStream {
             try {
                 return call.read(NodeCalls.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException _) {
-                NodeCalls.checkRegistered(membership, node);
+                availabilityCheck.run();
             } catch (InterruptedException interruption) {
                 throw Concurrency.restoreInterrupt(interruption);
             } catch (StatusException failure) {

@@ -2,6 +2,7 @@ package org.skyshard.cluster.file;
 
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Predicate;
 import org.skyshard.cluster.membership.NodeInfo;
 
 /** Blocking operations on another node's {@link FileStore}. A transfer fails when it stalls. Thread-safe. */
@@ -19,4 +20,10 @@ public interface RemoteFiles {
     boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum);
 
     void deleteByPrefix(NodeInfo node, String prefix);
+
+    /**
+     * Treats a registered node that {@code isReachable} rejects like one that is down. Otherwise each transfer to a node
+     * behind a partition waits until it stalls. The predicate must not block.
+     */
+    void setReachabilityFilter(Predicate<NodeInfo> isReachable);
 }

@@ -168,6 +168,11 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private FailoverFileStream openStream(FileReference reference) {
         List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
         Collections.shuffle(holders);
+        List<NodeInfo> unreachableHolders = holders.stream()
+                .filter(holder -> !remoteFiles.isReachable(holder))
+                .toList();
+        holders.removeAll(unreachableHolders);
+        holders.addAll(unreachableHolders);
         return new FailoverFileStream(
                 reference.file(),
                 holders,
@@ -191,7 +196,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (holdersByDomain.size() < replicaCount) {
             List<NodeInfo> candidates = membership.getWorkers().stream()
-                    .filter(worker -> !holdersByDomain.containsKey(worker.failureDomain()))
+                    .filter(worker ->
+                            !holdersByDomain.containsKey(worker.failureDomain()) && remoteFiles.isReachable(worker))
                     .filter(createEligibilityFilter())
                     .toList();
             List<NodeInfo> targets =

@@ -6,6 +6,7 @@ import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +17,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.SkyshardException;
@@ -60,6 +64,9 @@ final class CatalogLease implements AutoCloseable {
     /** The start of the last successful renewal. */
     private volatile long renewedNanos;
 
+    /** The start of the first attempt since then, if any. */
+    private volatile @Nullable Long firstAttemptNanos;
+
     /** Used by the renewal thread only. A path is never reused, because its version would start again at 0. */
     private String leasePath;
 
@@ -84,8 +91,24 @@ final class CatalogLease implements AutoCloseable {
 
     /** Returns whether no publish or drop can have taken effect that the cached catalog does not include. */
     boolean isAuthoritative() {
+        return isValid(catalog -> catalog.getSwitchId() == 0);
+    }
+
+    /** Like {@link #isAuthoritative}, but only for the choice of the current release. */
+    boolean isCurrentReleaseKnown() {
+        return isValid(catalog -> catalog.getSwitchId() == 0 || catalog.getSwitchKeepsCurrent());
+    }
+
+    /** The time is read first, because a renewal sets it after the snapshot to which it applies. */
+    private boolean isValid(Predicate<CatalogRecord> isStable) {
         long renewed = renewedNanos;
-        return snapshot.catalog().getSwitchId() == 0 && System.nanoTime() - renewed < duration.toNanos();
+        return isStable.test(snapshot.catalog()) && System.nanoTime() - renewed < duration.toNanos();
+    }
+
+    /** Returns whether renewals have been attempted without success for at least {@code timeout}. */
+    boolean isRenewalStalled(Duration timeout) {
+        Long startNanos = firstAttemptNanos;
+        return startNanos != null && System.nanoTime() - startNanos >= timeout.toNanos();
     }
 
     /**
@@ -160,7 +183,9 @@ final class CatalogLease implements AutoCloseable {
 
     private void renewAndNotify() {
         pendingRenewals.add(requireNonNull(nextRenewal.getAndSet(new CompletableFuture<>())));
+        firstAttemptNanos = Objects.requireNonNullElseGet(firstAttemptNanos, System::nanoTime);
         renewLease();
+        firstAttemptNanos = null;
         pendingRenewals.forEach(pending -> pending.complete(true));
         pendingRenewals.clear();
     }

@@ -79,7 +79,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     public PinnedRelease pinRelease(@Nullable String name) {
         if (name != null) {
             refreshIfConnected();
-        } else if (!lease.isAuthoritative() && !lease.awaitRenewal()) {
+        } else if (!lease.isCurrentReleaseKnown() && !lease.awaitRenewal()) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
                     "the current release is unknown without a metadata quorum; name the release, as in RELEASE.table");
@@ -96,8 +96,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
-    public boolean isCurrentReleaseKnown() {
-        return lease.isAuthoritative();
+    public boolean isPinningBlocked(Duration timeout) {
+        return !lease.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout);
     }
 
     @Override

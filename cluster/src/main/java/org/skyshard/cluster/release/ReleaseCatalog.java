@@ -20,8 +20,8 @@ public interface ReleaseCatalog {
      */
     PinnedRelease pinRelease(@Nullable String name);
 
-    /** Returns whether the current release can be pinned now without a metadata request. Does not block. */
-    boolean isCurrentReleaseKnown();
+    /** Returns whether pinning the current release needs the quorum, which has not answered for {@code timeout}. */
+    boolean isPinningBlocked(Duration timeout);
 
     /** Pins a release in any state: for a job that holds a durable pin, or to verify or export a staged release. */
     PinnedRelease pinReleaseByHash(String manifestHash);

@@ -29,6 +29,9 @@ final class ReleaseTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(ReleaseTransitions.class);
     private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(60);
 
+    /** A mark that all leases have acknowledged for this long is removed. A command that is only slow then sets a new one. */
+    private static final Duration ABANDONED_MARK_TIMEOUT = Duration.ofSeconds(3);
+
     private final CatalogStore store;
     private final LeaseTable leases;
     private long observedSwitchId;
@@ -93,12 +96,12 @@ final class ReleaseTransitions {
             }
         }
         long switchId = snapshot.catalog().getSwitchId();
-        if (switchId != observedSwitchId) {
+        if (switchId != observedSwitchId || (switchId != 0 && !isAcknowledged(snapshot))) {
             observedSwitchId = switchId;
             switchObservedNanos = System.nanoTime();
-        } else if (switchId != 0 && System.nanoTime() - switchObservedNanos > SWITCH_TIMEOUT.toNanos()) {
+        } else if (switchId != 0 && System.nanoTime() - switchObservedNanos > ABANDONED_MARK_TIMEOUT.toNanos()) {
             store.updateCatalog(latest -> latest.catalog().getSwitchId() == switchId
-                    ? List.of(latest.createUpdate(latest.catalog().toBuilder().clearSwitchId()))
+                    ? List.of(latest.createUpdate(clearMark(latest.catalog().toBuilder())))
                     : List.of());
         }
     }
@@ -114,38 +117,66 @@ final class ReleaseTransitions {
 
     /** Applies {@code change} in two phases; it returns nothing if the catalog already includes it. */
     private void switchCatalog(Function<CatalogSnapshot, Optional<CatalogRecord.Builder>> change) {
+        CatalogSnapshot latest = store.readLatestCatalog();
+        if (change.apply(latest)
+                .filter(changed -> !keepsCurrent(latest, changed))
+                .isPresent()) {
+            // While the mark is set, lookups wait whenever the quorum does. An empty change outlasts silent leases
+            // before that.
+            awaitAcknowledgments(
+                    store.updateCatalog(snapshot -> List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()))));
+        }
         AtomicBoolean applied = new AtomicBoolean();
         while (!applied.get()) {
             CatalogSnapshot marked = store.updateCatalog(snapshot -> {
-                applied.set(change.apply(snapshot).isEmpty());
-                return applied.get() || snapshot.catalog().getSwitchId() != 0
+                Optional<CatalogRecord.Builder> changed = change.apply(snapshot);
+                applied.set(changed.isEmpty());
+                return changed.isEmpty() || isMarkedFor(snapshot, changed.get())
                         ? List.of()
                         : List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
-                                .setSwitchId(ThreadLocalRandom.current().nextLong() | 1)));
+                                .setSwitchId(ThreadLocalRandom.current().nextLong() | 1)
+                                .setSwitchKeepsCurrent(keepsCurrent(snapshot, changed.get()))));
             });
             long switchId = marked.catalog().getSwitchId();
             if (applied.get() || switchId == 0) {
                 continue;
             }
-            if (!Concurrency.waitUntil(
-                    () -> leases.listValidLeases().stream()
-                            .allMatch(lease -> lease.getCatalogVersion() >= marked.version()),
-                    SWITCH_TIMEOUT)) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE,
-                        "a coordinator's lease was neither renewed nor expired after " + SWITCH_TIMEOUT.toSeconds()
-                                + " s");
-            }
+            awaitAcknowledgments(marked);
             store.updateCatalog(snapshot -> {
                 Optional<CatalogRecord.Builder> changed = change.apply(snapshot);
-                boolean stillSwitching = snapshot.catalog().getSwitchId() == switchId;
+                CatalogRecord.Builder replacement = changed.orElseGet(snapshot.catalog()::toBuilder);
+                boolean stillSwitching =
+                        snapshot.catalog().getSwitchId() == switchId && isMarkedFor(snapshot, replacement);
                 applied.set(changed.isEmpty() || stillSwitching);
-                return stillSwitching
-                        ? List.of(snapshot.createUpdate(
-                                changed.orElseGet(snapshot.catalog()::toBuilder).clearSwitchId()))
-                        : List.of();
+                return stillSwitching ? List.of(snapshot.createUpdate(clearMark(replacement))) : List.of();
             });
         }
+    }
+
+    private static boolean keepsCurrent(CatalogSnapshot snapshot, CatalogRecord.Builder changed) {
+        return changed.getCurrentName().equals(snapshot.catalog().getCurrentName());
+    }
+
+    /** Returns whether the catalog has a mark, perhaps of a concurrent command, that covers the change. */
+    private static boolean isMarkedFor(CatalogSnapshot snapshot, CatalogRecord.Builder changed) {
+        return snapshot.catalog().getSwitchId() != 0
+                && (!snapshot.catalog().getSwitchKeepsCurrent() || keepsCurrent(snapshot, changed));
+    }
+
+    private static CatalogRecord.Builder clearMark(CatalogRecord.Builder catalog) {
+        return catalog.clearSwitchId().clearSwitchKeepsCurrent();
+    }
+
+    private void awaitAcknowledgments(CatalogSnapshot snapshot) {
+        if (!Concurrency.waitUntil(() -> isAcknowledged(snapshot), SWITCH_TIMEOUT)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "a coordinator's lease was neither renewed nor expired after " + SWITCH_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    private boolean isAcknowledged(CatalogSnapshot snapshot) {
+        return leases.listValidLeases().stream().allMatch(lease -> lease.getCatalogVersion() >= snapshot.version());
     }
 
     /**

@@ -20,6 +20,11 @@ public final class NodeCalls {
 
     /** Runs a blocking RPC to {@code node}, and cancels it with UNAVAILABLE if that process is no longer registered. */
     public static <T> T callWhileRegistered(Membership membership, NodeInfo node, Callable<T> call) {
+        return callWhileAvailable(() -> checkRegistered(membership, node), call);
+    }
+
+    /** Runs a blocking RPC, and cancels it when {@code availabilityCheck}, which is polled, throws. */
+    public static <T> T callWhileAvailable(Runnable availabilityCheck, Callable<T> call) {
         FutureTask<T> task = new FutureTask<>(call);
         Thread.startVirtualThread(task);
         try {
@@ -27,7 +32,7 @@ public final class NodeCalls {
                 try {
                     return task.get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException _) {
-                    checkRegistered(membership, node);
+                    availabilityCheck.run();
                 }
             }
         } catch (InterruptedException interruption) {

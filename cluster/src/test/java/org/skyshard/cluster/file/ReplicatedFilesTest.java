@@ -88,6 +88,20 @@ class ReplicatedFilesTest {
     }
 
     @Test
+    void choosesNoHolderThatIsUnreachable() {
+        ClusterRuntime coordinator = cluster.getNode("coordinator-0");
+        coordinator.getRemoteFiles().setReachabilityFilter(node -> !node.id().equals("worker-0"));
+        for (int index = 0; index < 8; index++) {
+            assertThat(coordinator
+                            .getReplicatedFiles()
+                            .writeFile("jobs/" + index, new byte[1], 3)
+                            .holderIds())
+                    .hasSizeGreaterThan(1)
+                    .doesNotContain("worker-0");
+        }
+    }
+
+    @Test
     void refusesSingleReplicaInMultiWorkerCluster() {
         cluster.stopNode("worker-0");
         cluster.stopNode("worker-1");

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -174,7 +175,12 @@ class ReleaseCatalogTest {
             try {
                 for (int number = 1; number <= 5; number++) {
                     loadRelease("r" + number);
+                    // A concurrent drop's mark must not stand in for the publish's.
+                    String droppedName = "r" + (number - 2);
+                    Future<?> drop = executor.submit(
+                            () -> droppedName.equals("r-1") || otherCatalog.dropRelease(droppedName, TIMEOUT));
                     catalog.publishRelease("r" + number);
+                    drop.get();
                     assertThat(getCurrentName(otherCatalog)).isEqualTo("r" + number);
                 }
             } finally {
@@ -187,15 +193,31 @@ class ReleaseCatalogTest {
     }
 
     @Test
-    void publishWaitsForExpiryOfSilentLease() {
+    void publishWaitsForExpiryOfSilentLeaseBeforeItMarksTheCatalog() {
         loadRelease("dr1");
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
         String leasePath = LeaseTable.LEASES_PATH + "/paused";
         metadata.commit(new MetadataOperation.Create(
                 leasePath,
                 LeaseRecord.newBuilder().setDurationMillis(1500).build().toByteArray()));
-        catalog.publishRelease("dr1");
+        CompletableFuture<Void> publication = CompletableFuture.runAsync(() -> catalog.publishRelease("dr1"));
+        CatalogStore store = new CatalogStore(metadata);
+        while (!publication.isDone()) {
+            boolean marked = store.readCatalog().catalog().getSwitchId() != 0;
+            assertThat(marked && metadata.getValue(leasePath).isPresent())
+                    .as("marked while the silent lease is valid")
+                    .isFalse();
+        }
+        publication.join();
         assertThat(metadata.getValue(leasePath)).isEmpty();
+    }
+
+    @Test
+    void removesTheMarkOfACrashedPublish() {
+        CatalogStore store = new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore());
+        store.updateCatalog(snapshot ->
+                List.of(snapshot.createUpdate(snapshot.catalog().toBuilder().setSwitchId(1))));
+        await().atMost(TIMEOUT).until(() -> store.readCatalog().catalog().getSwitchId() == 0);
     }
 
     @Test

@@ -79,13 +79,12 @@ final class PeerClient {
         BlockingClientCall<?, ResultFrame> call = createStub(
                         peer, header.getRowCount() > MAXIMUM_INTERACTIVE_ROW_COUNT ? Lane.BULK : Lane.INTERACTIVE)
                 .readResult(header.getHandle());
+        FrameCodec.Reader decoder = new FrameCodec.Reader();
         return new BatchSource() {
             @Override
             public @Nullable Batch readBatch() {
                 ResultFrame frame = readMessage(peer, call);
-                return frame == null
-                        ? null
-                        : FrameCodec.readFrame(frame.getData().newInput());
+                return frame == null ? null : decoder.readFrame(frame.getData().newInput());
             }
 
             @Override

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.forwarding;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -76,8 +75,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 observer,
                 () -> ConnectivityResponse.newBuilder()
                         .setConnected(router.isLocal()
-                                && (runtime.getReleaseCatalog().isCurrentReleaseKnown()
-                                        || runtime.getMembership().isConnected())
+                                && !runtime.getReleaseCatalog().isPinningBlocked(PROBE_TIMEOUT)
                                 && (request.getWorkerIdsCount() == 0 || reachesAnyWorker(request.getWorkerIdsList())))
                         .build());
     }
@@ -135,7 +133,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                         readySignals.acquire();
                     }
                     call.onNext(ResultFrame.newBuilder()
-                            .setData(UnsafeByteOperations.unsafeWrap(FrameCodec.encodeFrame(batch)))
+                            .setData(FrameCodec.encodeFrame(batch))
                             .build());
                 }
             }

@@ -67,8 +67,7 @@ final class RouteSelector {
     }
 
     private boolean isReleaseUnknown() {
-        return !runtime.getMembership().isConnected()
-                && !runtime.getReleaseCatalog().isCurrentReleaseKnown();
+        return runtime.getReleaseCatalog().isPinningBlocked(SILENCE_TIMEOUT);
     }
 
     /** Returns nothing if only one of several workers is silent, because other replicas then serve its chunks. */

@@ -14,6 +14,8 @@ record Fault(Fault.Kind kind, List<String> nodeIds, long startMicros, long endMi
         PAUSE,
         EMPTY_DISK,
         OLD_DISK,
+        /** A worker loses its disk, and stays down until its replicas are restored on the others. */
+        LOST_WORKER,
         FLIPPED_BYTES,
         FULL_DISK,
         CLOCK_JUMP,

@@ -48,7 +48,7 @@ final class FaultInjector {
             List<String> nodeIds = switch (kind) {
                 case CLUSTER_RESTART -> List.of();
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
-                case DRAIN -> chooseNodes(NodeRole.WORKER, 1);
+                case DRAIN, LOST_WORKER -> chooseNodes(NodeRole.WORKER, 1);
                 case WORKER_PARTITION -> chooseNodes(NodeRole.COORDINATOR, 1);
                 case KILL, PAUSE ->
                     Stream.concat(
@@ -77,7 +77,11 @@ final class FaultInjector {
             }
             Concurrency.sleepFor(Duration.ofMillis(random.nextInt(500, 4000)));
             boolean damagesReplicas = step.nodeIds().stream().anyMatch(nodeId -> nodeId.startsWith("worker"))
-                    && Set.of(Fault.Kind.EMPTY_DISK, Fault.Kind.OLD_DISK, Fault.Kind.FLIPPED_BYTES)
+                    && Set.of(
+                                    Fault.Kind.EMPTY_DISK,
+                                    Fault.Kind.OLD_DISK,
+                                    Fault.Kind.LOST_WORKER,
+                                    Fault.Kind.FLIPPED_BYTES)
                             .contains(step.kind());
             List<List<NodeDisks.Replica>> files = damagesReplicas
                     ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::hasSeenCompletion)
@@ -85,7 +89,7 @@ final class FaultInjector {
             long startMicros = clock.getMicros();
             System.out.printf("%.1f s, %s: %s%n", startMicros / 1e6, Instant.now(), step);
             try {
-                String problem = runStep(step);
+                String problem = runStep(step, files);
                 long endMicros = clock.getMicros();
                 faults.add(
                         new Fault(step.kind(), step.nodeIds(), startMicros, endMicros, problem + waitForRepair(files)));
@@ -97,8 +101,8 @@ final class FaultInjector {
         return faults;
     }
 
-    /** Returns a description of the nodes that ended by themselves, which only a full disk excuses. */
-    private String runStep(Step step) throws IOException {
+    /** Returns a description of the nodes that ended by themselves, which only a full disk excuses, or of a missing repair. */
+    private String runStep(Step step, List<List<NodeDisks.Replica>> files) throws IOException {
         String[] nodeIds = step.nodeIds().toArray(String[]::new);
         LocalNode node = nodeIds.length == 0 ? null : cluster.getNode(nodeIds[0]);
         switch (step.kind()) {
@@ -125,6 +129,15 @@ final class FaultInjector {
                     NodeDisks.deleteContents(node.getDataDirectory());
                 }
                 cluster.restartNodes(nodeIds);
+            }
+            case LOST_WORKER -> {
+                cluster.killNodes(nodeIds);
+                NodeDisks.deleteContents(node.getDataDirectory());
+                String problem = waitForRepair(files);
+                cluster.restartNodes(nodeIds);
+                if (!problem.isEmpty()) {
+                    return problem;
+                }
             }
             case FLIPPED_BYTES -> {
                 if (node.role() == NodeRole.METADATA) {

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Promise 5: the latency of ID lookups in windows of 10 s that start every second. An error counts as an infinite
+ * Promise 5: the latency of ID lookups and cones in windows of 10 s that start every second. An error counts as an infinite
  * latency. Lookups that name a release, or that an injected fault blocks, are excluded.
  */
 record LookupLatency(
@@ -27,7 +27,7 @@ record LookupLatency(
             Request request = event.request();
             if (filter.test(event)
                     && request.generation() < 0
-                    && record.queries().get(request.queryIndex()).kind() == Query.Kind.ID_LOOKUP
+                    && record.queries().get(request.queryIndex()).kind() != Query.Kind.SCAN
                     && record.listFaults(event.startMicros(), event.endMicros(), ErrorChecker.RECOVERY_MICROS).stream()
                             .noneMatch(fault -> fault.kind() != Fault.Kind.EXTERNAL
                                     && ErrorChecker.blocksRequest(fault, request))) {

@@ -66,8 +66,9 @@ class ReleaseCrashTest {
         WRITE_CHUNKS("runPhase", 6),
         WRITE_INDEX("runPhase", 7),
         STAGE("stageRelease", 1),
-        BEGIN_PUBLISH("publishRelease", 1),
-        COMMIT_PUBLISH("publishRelease", 2),
+        CHECK_LEASES("publishRelease", 1),
+        BEGIN_PUBLISH("publishRelease", 2),
+        COMMIT_PUBLISH("publishRelease", 3),
         BEGIN_DROP("dropRelease", 1),
         COMMIT_DROP("dropRelease", 2);
 
