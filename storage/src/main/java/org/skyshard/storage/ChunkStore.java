@@ -15,10 +15,14 @@ import org.skyshard.common.chunk.TableData;
  * replaced, new visits read the replacement. Thread-safe.
  */
 public final class ChunkStore implements AutoCloseable {
+    /** Bounds the reads that one request puts in the disk's queue at once. */
+    private static final int MAXIMUM_ADVISED_KEY_COUNT = 64;
+
     private final StorageOptions options;
     private final FileCache cache;
     private final ScanThrottle throttle;
     private final BufferPool pool = new BufferPool();
+    private final ReadAdvisor advisor = new ReadAdvisor(System::nanoTime);
     private final LongAdder scanBytes = new LongAdder();
     private final LongAdder lookupBytes = new LongAdder();
     private final Map<StoredFile, TableData> replicatedTables = new ConcurrentHashMap<>();
@@ -40,7 +44,12 @@ public final class ChunkStore implements AutoCloseable {
                 manifest,
                 chunkId,
                 lookupBytes,
-                (name, entry, counter) -> new LookupSource(name, entry, cache, counter));
+                (name, entry, counter) -> new LookupSource(name, entry, cache, counter, advisor));
+    }
+
+    /** Returns true if recent lookups waited for the disk, so that {@link ChunkVisit#adviseSlice} is worth its cost. */
+    public boolean isDiskBound() {
+        return advisor.isActive();
     }
 
     /** Returns the same object for a release and table until {@link #evictFiles} removes it. */
@@ -59,6 +68,11 @@ public final class ChunkStore implements AutoCloseable {
     public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
+        for (int index = 0; index < Math.min(sorted.length, MAXIMUM_ADVISED_KEY_COUNT) && isDiskBound(); index++) {
+            IdIndex.adviseKey(
+                    openPages(manifest, manifest.getIndexShard(manifest.getIndexUnit(table, sorted[index]))),
+                    sorted[index]);
+        }
         List<RowLocation> locations = new ArrayList<>();
         int next = 0;
         while (next < sorted.length) {
@@ -95,7 +109,7 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private FileSource openPages(ReleaseManifest manifest, FileEntry entry) {
-        return new LookupSource(manifest.toStoredFile(entry).name(), entry, cache, lookupBytes::add);
+        return new LookupSource(manifest.toStoredFile(entry).name(), entry, cache, lookupBytes::add, advisor);
     }
 
     private FileSource openScanSource(String name, FileEntry entry, LongConsumer counter) {

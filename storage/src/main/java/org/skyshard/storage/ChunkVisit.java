@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
@@ -50,6 +51,23 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
 
     public void prefetchOverlap(String table, int[] columns) {
         prefetchFile(getPart(table).getOverlap(), columns);
+    }
+
+    /** In a lookup, starts reading the pages that a slice needs of the columns of its table or of a child table. */
+    public void adviseSlice(Slice slice, String table, List<Integer> columns) {
+        int firstRow = slice.firstRow();
+        int endRow = slice.endRow();
+        if (!table.equals(slice.table())) {
+            int[] offsets = getChildOffsets(table);
+            firstRow = offsets[firstRow];
+            endRow = offsets[endRow];
+        }
+        if (firstRow < endRow) {
+            FileSource source = openTable(getPart(table).getRows()).source;
+            for (int column : columns) {
+                source.adviseRows(column, firstRow, endRow);
+            }
+        }
     }
 
     public long getBytesRead() {

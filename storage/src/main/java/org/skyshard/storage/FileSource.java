@@ -23,6 +23,9 @@ abstract class FileSource implements PageSource {
     /** Blocks until the columns' pages can be read without waiting for the disk, if this source reads ahead. */
     void prefetch(int[] columns) {}
 
+    /** Starts reading the pages of rows {@code [firstRow, endRow)}, if this source reads single pages. */
+    void adviseRows(int column, int firstRow, int endRow) {}
+
     /** No page may be read afterwards. */
     void close() {}
 

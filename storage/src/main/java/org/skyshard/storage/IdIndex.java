@@ -32,7 +32,7 @@ final class IdIndex {
     /** Page bounds are rounded to double, which preserves order, so they may only add a neighboring page. */
     void collectLocations(long key, List<RowLocation> locations) {
         double rounded = (double) key;
-        for (int page = findFirstPage(rounded);
+        for (int page = findFirstPage(directory, rounded);
                 page < directory.getPageCount() && directory.getMinimum(0, page) <= rounded;
                 page++) {
             int firstRow = directory.getFirstRow(page);
@@ -49,7 +49,16 @@ final class IdIndex {
         }
     }
 
-    private int findFirstPage(double key) {
+    /** Starts reading the pages that a search of the shard for the key will need. */
+    static void adviseKey(FileSource shard, long key) {
+        PageDirectory directory = shard.file.getDirectory();
+        int page = findFirstPage(directory, (double) key);
+        for (int column = 0; column < COLUMNS.size() && page < directory.getPageCount(); column++) {
+            shard.adviseRows(column, directory.getFirstRow(page), directory.getFirstRow(page + 1));
+        }
+    }
+
+    private static int findFirstPage(PageDirectory directory, double key) {
         int low = 0;
         int high = directory.getPageCount();
         while (low < high) {

@@ -29,6 +29,9 @@ import org.skyshard.storage.SlicePlanner;
 final class LookupRunner implements ChunkTaskRunner {
     private static final int SLICE_ROW_COUNT = 32_768;
 
+    /** Bounds the reads that one request puts in the disk's queue at once, for its ID lists and for each chunk. */
+    private static final int MAXIMUM_ADVISED_SLICE_COUNT = 32;
+
     private final WorkerStorage storage;
 
     LookupRunner(WorkerStorage storage) {
@@ -53,6 +56,7 @@ final class LookupRunner implements ChunkTaskRunner {
         private final PartialWriter writer;
         private final Stage stage;
         private final ReleaseManifest manifest;
+        private final List<Scan> sliceScans;
         private final List<String> childTables;
         private final List<RowConstraint> stageConstraints = new ArrayList<>();
         private final Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();
@@ -64,8 +68,10 @@ final class LookupRunner implements ChunkTaskRunner {
             this.writer = writer;
             this.stage = task.getStage();
             this.manifest = storage.getManifest(task.getRequest().getManifestHash());
-            this.childTables = Stages.streamScans(stage)
+            this.sliceScans = Stages.streamScans(stage)
                     .filter(source -> source.getSource() == Scan.Source.SLICE)
+                    .toList();
+            this.childTables = sliceScans.stream()
                     .map(Scan::getTable)
                     .filter(table -> !table.equals(stage.getSliceTable()))
                     .distinct()
@@ -81,6 +87,9 @@ final class LookupRunner implements ChunkTaskRunner {
         }
 
         void execute() {
+            if (rowsByChunk.size() > 1 && needsAdvice()) {
+                adviseIdRows();
+            }
             RoaringBitmap finishedChunks = new RoaringBitmap();
             for (int chunk : task.getUnits()) {
                 try {
@@ -106,11 +115,14 @@ final class LookupRunner implements ChunkTaskRunner {
             List<RowConstraint> constraints = new ArrayList<>(stageConstraints);
             ChunkRows rows = rowsByChunk.get(chunk);
             if (rows != null) {
-                constraints.addFirst(new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(rows.getRowsList())));
+                constraints.addFirst(toConstraint(rows));
             }
             try (ChunkVisit visit = storage.openLookup(manifest, chunk)) {
-                for (Slice slice : SlicePlanner.findSlices(
-                        visit, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT)) {
+                List<Slice> slices = findSlices(visit, constraints);
+                if (needsAdvice()) {
+                    adviseSlices(visit, slices, MAXIMUM_ADVISED_SLICE_COUNT);
+                }
+                for (Slice slice : slices) {
                     task.checkCancelled();
                     scan.execute(visit, slice, List.of(instance));
                     SkyshardException failure = instance.getFailure();
@@ -122,6 +134,46 @@ final class LookupRunner implements ChunkTaskRunner {
                     }
                 }
             }
+        }
+
+        private List<Slice> findSlices(ChunkVisit visit, List<RowConstraint> constraints) {
+            return SlicePlanner.findSlices(visit, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
+        }
+
+        private RowConstraint toConstraint(ChunkRows rows) {
+            return new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(rows.getRowsList()));
+        }
+
+        /** A stage with a row limit may never read most of its slices. */
+        private boolean needsAdvice() {
+            return !stage.hasRowLimit() && storage.isDiskBound();
+        }
+
+        /** Starts the reads of the first chunks together. The rows of an ID list are known without reading a page. */
+        private void adviseIdRows() {
+            int remainingCount = MAXIMUM_ADVISED_SLICE_COUNT;
+            for (int chunk : task.getUnits()) {
+                ChunkRows rows = rowsByChunk.get(chunk);
+                if (rows == null || remainingCount == 0) {
+                    return;
+                }
+                try (ChunkVisit visit = storage.openLookup(manifest, chunk)) {
+                    remainingCount -=
+                            adviseSlices(visit, findSlices(visit, List.of(toConstraint(rows))), remainingCount);
+                } catch (SkyshardException _) {
+                    // Executing the chunk meets the same failure, and returns the chunk to its owner.
+                    return;
+                }
+            }
+        }
+
+        /** Returns the number of slices advised. */
+        private int adviseSlices(ChunkVisit visit, List<Slice> slices, int maximumCount) {
+            List<Slice> advised = slices.subList(0, Math.min(slices.size(), maximumCount));
+            for (Scan source : sliceScans) {
+                advised.forEach(slice -> visit.adviseSlice(slice, source.getTable(), source.getColumnsList()));
+            }
+            return advised.size();
         }
 
         /** Such a partial completes its stage by itself, so it may omit the rest of its last chunk. */

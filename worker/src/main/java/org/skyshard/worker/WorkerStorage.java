@@ -73,6 +73,10 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         return store.openLookup(manifest, chunk);
     }
 
+    boolean isDiskBound() {
+        return store.isDiskBound();
+    }
+
     List<RowLocation> findRows(String manifestHash, String table, long[] keys) {
         try {
             return store.findRows(getManifest(manifestHash), table, keys);

@@ -3,6 +3,7 @@ package org.skyshard.executor.operator;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Bitmaps;
 
 /** SIMD loops that list the set bits of a bitmap. They store whole vectors, so the output needs one vector to spare. */
 public final class RowIndexKernels {
@@ -24,19 +25,36 @@ public final class RowIndexKernels {
 
     /** Writes the indexes from {@code offset} on, and returns their end. */
     public static int convertBitmap(long[] words, int rowCount, int[] output, int offset) {
+        return LANE_COUNT == Byte.SIZE
+                ? convertByTable(words, rowCount, output, offset)
+                : convertByCompression(words, rowCount, output, offset);
+    }
+
+    private static int convertByTable(long[] words, int rowCount, int[] output, int offset) {
+        int position = offset;
+        IntVector firstRows = IntVector.zero(INTS);
+        for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
+            long wordBits = words[word];
+            for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+                int bits = (int) (wordBits >>> shift) & 0xFF;
+                IntVector.fromArray(INTS, BIT_INDEXES, bits * Byte.SIZE)
+                        .add(firstRows)
+                        .intoArray(output, position);
+                position += Integer.bitCount(bits);
+                firstRows = firstRows.add(Byte.SIZE);
+            }
+        }
+        return position;
+    }
+
+    private static int convertByCompression(long[] words, int rowCount, int[] output, int offset) {
         int position = offset;
         for (int row = 0; row < rowCount; row += LANE_COUNT) {
             long bits = words[row >>> 6] >>> row & -1L >>> -LANE_COUNT;
-            if (LANE_COUNT == Byte.SIZE) {
-                IntVector.fromArray(INTS, BIT_INDEXES, (int) bits * Byte.SIZE)
-                        .add(row)
-                        .intoArray(output, position);
-            } else {
-                IntVector.broadcast(INTS, row)
-                        .addIndex(1)
-                        .compress(VectorMask.fromLong(INTS, bits))
-                        .intoArray(output, position);
-            }
+            IntVector.broadcast(INTS, row)
+                    .addIndex(1)
+                    .compress(VectorMask.fromLong(INTS, bits))
+                    .intoArray(output, position);
             position += Long.bitCount(bits);
         }
         return position;

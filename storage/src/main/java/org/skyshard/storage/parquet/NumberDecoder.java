@@ -40,7 +40,9 @@ final class NumberDecoder extends ColumnDecoder {
     /** Codes of more than a byte each are scattered over a dictionary that the other columns have evicted. */
     @Override
     void beginRead(int rowCount) {
-        if (page.isCoded() && page.getEntry().length() > page.getEntry().valueCount() && !hasConsecutiveDictionary()) {
+        if (page.isCoded()
+                && page.getEntry().length() > page.getEntry().valueCount()
+                && !page.getDictionaryEntry().hasRange()) {
             Prefetch.loadArray((byte[]) page.getDictionary(), rowCount);
         }
     }
@@ -85,16 +87,11 @@ final class NumberDecoder extends ColumnDecoder {
         copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
     }
 
-    private boolean hasConsecutiveDictionary() {
-        PageEntry dictionary = page.getDictionaryEntry();
-        return dictionary.minimum() <= dictionary.maximum();
-    }
-
     /** Decodes a span that has no NULL row. */
     private void decodeCodes(int targetRow, int rowCount) {
         int[] codes = page.getCodes();
         int first = page.getFirstValue();
-        if (hasConsecutiveDictionary()) {
+        if (page.getDictionaryEntry().hasRange()) {
             DecodeKernels.addBase(
                     (int) page.getDictionaryEntry().minimum(), codes, first, (int[]) values, targetRow, rowCount);
             return;

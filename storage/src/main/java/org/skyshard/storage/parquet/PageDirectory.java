@@ -2,6 +2,7 @@ package org.skyshard.storage.parquet;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -162,6 +163,24 @@ public final class PageDirectory {
         PageEntry first = dictionary.length() > 0 ? dictionary : getPage(column, rowGroupFirstPages[rowGroup]);
         PageEntry last = getPage(column, rowGroupFirstPages[rowGroup + 1] - 1);
         return new Extent(first.offset(), last.offset() + last.length() - first.offset());
+    }
+
+    /** Returns the bytes that decoding rows {@code [firstRow, endRow)} of a column reads. The range is not empty. */
+    public List<Extent> findExtents(int column, int firstRow, int endRow) {
+        List<Extent> extents = new ArrayList<>(2);
+        int lastPage = findPage(endRow - 1);
+        for (int page = findPage(firstRow); page <= lastPage; ) {
+            int rowGroup = findRowGroup(page);
+            PageEntry dictionary = getDictionaryPage(column, rowGroup);
+            if (dictionary.length() > 0 && !dictionary.hasRange()) {
+                extents.add(new Extent(dictionary.offset(), dictionary.length()));
+            }
+            long offset = getPage(column, page).offset();
+            page = Math.min(lastPage + 1, rowGroupFirstPages[rowGroup + 1]);
+            PageEntry last = getPage(column, page - 1);
+            extents.add(new Extent(offset, last.offset() + last.length() - offset));
+        }
+        return extents;
     }
 
     DataType getType(int column) {

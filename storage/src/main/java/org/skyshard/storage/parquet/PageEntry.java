@@ -14,4 +14,8 @@ record PageEntry(
         long offset, int length, int checksum, int valueCount, Encoding encoding, double minimum, double maximum) {
     /** Stands for the dictionary page of a column chunk that has none. */
     static final PageEntry ABSENT = new PageEntry(0, 0, 0, 0, Encoding.PLAIN, 0, 0);
+
+    boolean hasRange() {
+        return minimum <= maximum;
+    }
 }

@@ -134,6 +134,40 @@ class ParquetRoundTripTest {
     }
 
     @Test
+    void predictsTheBytesThatARangeReads() throws IOException {
+        Random random = new Random(4);
+        Table table = generateTable(random, 4000);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        FileEntry.Builder entry = writeIndexed(table, output, random);
+        byte[] file = output.toByteArray();
+        PageDirectory pages = openTable(file, entry).getDirectory();
+        assertThat(pages.getRowGroupCount()).isGreaterThan(1);
+        byte[] predictedFile = new byte[file.length];
+        System.arraycopy(
+                file,
+                (int) entry.getDirectoryOffset(),
+                predictedFile,
+                (int) entry.getDirectoryOffset(),
+                entry.getDirectoryLength());
+        // The columns without NULL: a consecutive dictionary is read only for a page with NULL rows.
+        for (int column = 0; column < table.columns.size(); column += 5) {
+            int first = random.nextInt(3000);
+            int count = random.nextInt(1, 1000);
+            long byteCount = 0;
+            for (PageDirectory.Extent extent : pages.findExtents(column, first, first + count)) {
+                System.arraycopy(
+                        file, (int) extent.offset(), predictedFile, (int) extent.offset(), (int) extent.length());
+                byteCount += extent.length();
+            }
+            assertThat(toList(openTable(predictedFile, entry).openColumn(column).read(first, count), 0, count))
+                    .isEqualTo(toList(table.rows.getColumn(column), first, count));
+            if (table.columns.get(column).name().startsWith("DOUBLE_NOISE")) {
+                assertThat(byteCount).isLessThan((count + 2 * 320) * 9L);
+            }
+        }
+    }
+
+    @Test
     void readsVersionOneDirectoriesWithTheirCrc32Checksums() throws IOException {
         ColumnVector values = new LongColumn(new Random(3).longs(100).toArray(), null);
         Table table = new Table(List.of(new ColumnSchema("id", DataType.BIGINT)), new Batch(100, List.of(values)));
