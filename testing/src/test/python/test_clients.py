@@ -89,11 +89,10 @@ class ClientTest(unittest.TestCase):
         self.assertIn("dr1.object", [table.name for table in TapPlus(url=TAP_URL).load_tables()])
         self.assertEqual(len(TapPlus(url=TAP_URL).load_table("labels.label").columns), len(columns))
 
-    def test_job_result_serves_as_an_upload(self):
-        job = service.submit_job("SELECT object_id FROM object WHERE dec > 60").run().wait()
-        result = service.run_sync("SELECT COUNT(*) AS n FROM TAP_UPLOAD.north JOIN object USING (object_id)",
-                                  uploads={"north": job.result_uri})
-        self.assertEqual(result["n"].tolist(), [numpy.count_nonzero(self.objects["dec"] > 60)])
+    def test_upload_by_url_is_refused(self):
+        job = service.submit_job("SELECT TOP 1 object_id FROM object").run().wait()
+        with self.assertRaisesRegex(Exception, "does not fetch URLs"):
+            service.run_sync("SELECT * FROM TAP_UPLOAD.earlier", uploads={"earlier": job.result_uri})
 
     def test_upload_crossmatch_agrees_with_astropy(self):
         random = numpy.random.default_rng(1)

@@ -76,3 +76,17 @@ WITH w AS (SELECT object_id, flags, object_id * (flags * 5) AS n FROM object) SE
 SELECT n FROM (SELECT flags, object_id * (flags * 5) AS n FROM object) s WHERE flags IN (SELECT visit_id FROM visit WHERE visit_id < 2)
 =SELECT object_id * (flags * 5) FROM object WHERE flags < 2
 SELECT s.n, t.m FROM (SELECT visit_id, COALESCE(CAST(visit_id || '' AS INTEGER), 0) AS n FROM visit) s FULL JOIN (SELECT k, COALESCE(CAST(k || '' AS INTEGER), 0) AS m FROM (VALUES (1), (99)) AS u (k)) t ON s.visit_id = t.k
+-- A disjunction of equalities or distances.
+SELECT d.detection_id, o.object_id FROM detection d JOIN object o ON d.object_id = o.object_id OR (d.visit_id = o.tract AND o.flags = 1 AND d.band = 'g' AND o.flux > 200)
+SELECT o.object_id, v.visit_id FROM object o LEFT JOIN visit v ON v.visit_id IN (o.tract, o.flags) AND v.airmass > 1.5
+SELECT o.object_id, e.source_id FROM object o FULL JOIN external e ON e.source_id = o.tract OR e.source_id = o.flags + 20 OR e.ra = o.ra
+SELECT e.source_id FROM external e WHERE EXISTS (SELECT 1 FROM object o WHERE e.source_id = o.tract OR e.source_id = o.flags * 9)
+SELECT e.source_id FROM external e WHERE NOT EXISTS (SELECT 1 FROM object o WHERE e.source_id = o.tract OR e.source_id = o.flags * 9)
+SELECT t.name, o.object_id FROM TAP_UPLOAD.targets t LEFT JOIN object o ON t.object_id = o.object_id OR DISTANCE(t.ra, t.dec, o.ra, o.dec) < 0.05
+-- Nearest matches without a radius.
+SELECT t.name, (SELECT o.object_id FROM object o ORDER BY DISTANCE(t.ra, t.dec, o.ra, o.dec), o.object_id LIMIT 1) FROM TAP_UPLOAD.targets t
+SELECT e.source_id, n.object_id FROM external e, LATERAL (SELECT object_id FROM object o WHERE o.flux > e.magnitude * 10 ORDER BY 3600 * DISTANCE(e.ra, e.dec, o.ra, o.dec), object_id LIMIT 2 OFFSET 1) n
+SELECT a.object_id, b.object_id FROM object a JOIN object b ON a.object_id <> b.object_id QUALIFY RANK() OVER (PARTITION BY a.object_id ORDER BY ROUND(DISTANCE(a.ra, a.dec, b.ra, b.dec))) <= 2
+SELECT v.band, d.detection_id FROM visit v, detection d QUALIFY ROW_NUMBER() OVER (PARTITION BY v.band ORDER BY DISTANCE(v.ra, v.dec, d.ra, d.dec), d.detection_id) <= 3
+SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a, object b WHERE a.object_id <> b.object_id GROUP BY 1
+SELECT t.name, (SELECT MIN(DISTANCE(t.ra, t.dec, o.ra, o.dec)) FROM object o) FROM (SELECT * FROM TAP_UPLOAD.targets UNION ALL SELECT * FROM TAP_UPLOAD.targets) t

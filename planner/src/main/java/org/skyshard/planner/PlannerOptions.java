@@ -9,10 +9,17 @@ package org.skyshard.planner;
  * @param percentileRows the largest group whose percentiles are computed in one pass
  * @param constantRows the largest upload or VALUES whose IDs or positions become constants of the plan; a larger one is
  *     routed to its chunks
+ * @param nestedLoopPairs the most pairs of rows for which a nested loop join is not replaced by several indexed joins
  */
 public record PlannerOptions(
-        long broadcastBytes, long gatherBytes, long partitionBytes, long percentileRows, long constantRows) {
-    public static final PlannerOptions DEFAULT = new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000, 2_000);
+        long broadcastBytes,
+        long gatherBytes,
+        long partitionBytes,
+        long percentileRows,
+        long constantRows,
+        long nestedLoopPairs) {
+    public static final PlannerOptions DEFAULT =
+            new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000, 2_000, 10_000_000);
 
     /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {
@@ -22,6 +29,7 @@ public record PlannerOptions(
                 bytes,
                 bytes,
                 Math.max(1, Math.round(DEFAULT.percentileRows * scale)),
-                Math.round(DEFAULT.constantRows * Math.min(1, scale)));
+                Math.round(DEFAULT.constantRows * Math.min(1, scale)),
+                Math.round(DEFAULT.nestedLoopPairs * Math.min(1, scale)));
     }
 }

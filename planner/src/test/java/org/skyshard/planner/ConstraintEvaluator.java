@@ -58,7 +58,10 @@ final class ConstraintEvaluator {
                 case null, default -> {}
             }
             ScanConstraint constraint = builder.build();
-            for (int chunk = 0; chunk < release.getChunks().size(); chunk++) {
+            for (int chunk = 0;
+                    (constraint.hasIds() || cone != null)
+                            && chunk < release.getChunks().size();
+                    chunk++) {
                 if (release.getChunks().get(chunk).rows().get(routing.getTable()).stream()
                         .anyMatch(stored -> satisfies(table, stored, constraint))) {
                     routes.addRoute(row, chunk);

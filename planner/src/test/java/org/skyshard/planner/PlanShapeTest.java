@@ -69,6 +69,7 @@ class PlanShapeTest implements PlanningContext {
             C S Sc C | Prune detection by the rows of stage 2 | SELECT mjd FROM detection WHERE object_id IN (SELECT TOP 10 object_id FROM object ORDER BY flux)
             C Sc C | chunks of object by circle(ra, dec, 0.1) | SELECT b.flux FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1 WHERE a.object_id = 5
             Sc C | chunks of object by ID | SELECT o.ra FROM object o JOIN TAP_UPLOAD.targets t ON o.object_id = t.object_id + 1
+            Ch Ch Ch Ch Ph Ph P | HashJoin INNER | SELECT a.ra FROM object a JOIN object b ON a.ra = b.dec OR a.flux = b.radius
             C | PartialLimit 10 | SELECT TOP 10 ra FROM object WHERE flux > 1
             S | Values | SELECT COUNT(*) FROM detection
             S | Scan visit | SELECT band, COUNT(*) FROM visit GROUP BY band ORDER BY 2

@@ -49,6 +49,13 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE class = 1 | line 1, column 28: a comparison cannot combine VARCHAR and INTEGER
             SELECT 1 FROM object WHERE ra = 'north' | 'north' is not a valid DOUBLE
             SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
+            SELECT IN_UNIT(ra * 2, 'rad') FROM object | IN_UNIT needs a value with a known unit
+            SELECT IN_UNIT(ra, 'mas/yr') FROM object | cannot convert 'deg' to 'mas/yr'
+            SELECT IN_UNIT(ra, 'furlong') FROM object | unknown unit 'furlong'
+            SELECT INTERVAL '1' MONTH | valid only as a term that is added to or subtracted from a TIMESTAMP
+            SELECT DATE '2020-01-01' + INTERVAL '01:30' | '01:30' is not an interval
+            SELECT DATE '2020-01-01' + DATE '2020-01-01' | a duration needs a number, not TIMESTAMP
+            SELECT EXTRACT(ERA FROM DATE '2020-01-01') | unknown time unit 'ERA'
             SELECT 1e999 | outside the range of DOUBLE
             SELECT AREA(BOX(180, 0, 200, 20)) | BOX has a side of 200.0 degrees
             SELECT AREA(REGION('UNION (CIRCLE 1 2 3)')) | a constant with one POSITION, CIRCLE, BOX or POLYGON

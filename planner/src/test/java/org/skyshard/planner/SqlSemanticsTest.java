@@ -31,7 +31,7 @@ class SqlSemanticsTest {
             PlannerOptions.DEFAULT,
             PlannerOptions.scaleTo(0),
             PlannerOptions.scaleTo(2000),
-            new PlannerOptions(1 << 20, 0, 1 << 20, 50, 0));
+            new PlannerOptions(1 << 20, 0, 1 << 20, 50, 0, 0));
     private static final Map<InMemoryRelease, ReferenceDatabase> REFERENCES = new LinkedHashMap<>();
 
     @BeforeAll

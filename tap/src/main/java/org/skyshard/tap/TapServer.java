@@ -91,7 +91,6 @@ public final class TapServer implements AutoCloseable {
         long maxUploadBytes = configuration.getUploadByteLimit();
         ProtocolContext context = new ProtocolContext(
                 addResource(new UploadReader(
-                        backend.getJobService(),
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
                         uploadDirectory,
                         maxUploadBytes,

@@ -102,11 +102,11 @@ class AuthenticationTest extends ServerFixture {
             }
             assertFailure(ErrorCode.FORBIDDEN, () -> other.getText("/api/jobs/" + jobId));
             assertFailure(ErrorCode.FORBIDDEN, () -> other.abortJob(jobId));
-            assertFailure(ErrorCode.FORBIDDEN, () -> other.executeQuery(chained));
+
             assertFailure(ErrorCode.FORBIDDEN, () -> other.deleteJob(jobId));
         }
         assertThat(owner.openResult(jobId).readCsvRows()).hasSize(1);
-        assertThat(owner.executeQuery(chained).readCsvRows()).containsExactly(List.of("9007199254740993"));
+        assertThatThrownBy(() -> owner.executeQuery(chained)).hasMessageContaining("does not fetch URLs");
     }
 
     @Test

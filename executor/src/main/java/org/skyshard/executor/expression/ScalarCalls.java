@@ -10,6 +10,7 @@ import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.HealpixKernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.StringKernels;
+import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.plan.Function;
 
 /** Builds the functions whose arguments are all values, as opposed to conditions. */
@@ -43,6 +44,8 @@ final class ScalarCalls {
                     ILIKE ->
                 graph.applyOperation(function, StringKernels.create(function, arguments.length), widenAll(arguments));
             case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> createPolygonCall(function, widenAll(arguments));
+            case TIMESTAMP_ADD, TIMESTAMP_FIELD, TIMESTAMP_MICROSECONDS ->
+                graph.applyOperation(function, TimestampKernels.create(function), widenAll(arguments));
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
             case DISTANCE,
                     POLYGON_AREA,

@@ -190,6 +190,7 @@ final class ExpressionBinder {
         }
         return switch (name) {
             case "GROUPING", "GROUPING_ID" -> GroupingBinder.bindGroupingCall(this, call);
+            case "IN_UNIT" -> new UnitBinder(this).bindConversion(call);
             case "RAND", "RANDOM" -> {
                 Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);
 

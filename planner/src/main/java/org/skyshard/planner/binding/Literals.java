@@ -55,6 +55,10 @@ final class Literals {
                     number,
                     Constant.of(text.getNumber(basic.getScale()).longValue()));
         }
+        if (name.equalsIgnoreCase("DATE")) {
+            return TimestampFunctions.truncateTimestamp(
+                    CalendarUnit.DAY, Coercions.castExplicitly(value, ValueType.TIMESTAMP));
+        }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
             case "SMALLINT", "INT2" -> ValueType.SMALLINT;
@@ -77,6 +81,13 @@ final class Literals {
             throw new InvalidCallException(name + " must be a constant integer");
         }
         return integer;
+    }
+
+    static String requireText(String name, Scalar value) {
+        if (!(Simplifier.simplify(value) instanceof Constant(var _, String text))) {
+            throw new InvalidCallException(name + " must be a constant string");
+        }
+        return text;
     }
 
     /** Returns the value of TOP, LIMIT or OFFSET. */

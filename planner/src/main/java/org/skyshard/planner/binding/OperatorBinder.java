@@ -54,8 +54,8 @@ final class OperatorBinder {
             case AND -> bindConnective(Function.AND, call);
             case OR -> bindConnective(Function.OR, call);
             case NOT -> Scalars.negate(expressions.bindCondition("NOT", call.operand(0)));
-            case PLUS -> bindArithmetic(Function.ADD, call);
-            case MINUS -> bindArithmetic(Function.SUBTRACT, call);
+            case PLUS -> bindSum(Function.ADD, call);
+            case MINUS -> bindSum(Function.SUBTRACT, call);
             case TIMES -> bindArithmetic(Function.MULTIPLY, call);
             case DIVIDE -> bindArithmetic(Function.DIVIDE, call);
             case MOD -> bindArithmetic(Function.MOD, call);
@@ -133,6 +133,27 @@ final class OperatorBinder {
     private Scalar bindArithmetic(Function function, SqlCall call) {
         return ScalarFunctions.bindArithmetic(
                 "operator " + call.getOperator().getName(), function, expressions.bindAll(call.getOperandList()));
+    }
+
+    /** Binds + or -, whose operands may be timestamps and intervals. */
+    private Scalar bindSum(Function function, SqlCall call) {
+        String name = "operator " + call.getOperator().getName();
+        boolean isIntervalFirst = function == Function.ADD && isInterval(call.operand(0));
+        SqlNode term = call.operand(isIntervalFirst ? 0 : 1);
+        Scalar first = expressions.bind(call.operand(isIntervalFirst ? 1 : 0));
+        if (isInterval(term) && !Types.isNumeric(first.type())) {
+            Intervals.Interval interval = Intervals.bindLiteral(expressions.bindAll(((SqlCall) term).getOperandList()));
+            return (function == Function.ADD ? interval : interval.negate())
+                    .addTo(TimestampFunctions.toTimestamp(name, first));
+        }
+        Scalar second = expressions.bind(term);
+        return first.type() == ValueType.TIMESTAMP || second.type() == ValueType.TIMESTAMP
+                ? Intervals.bindArithmetic(function, first, second)
+                : ScalarFunctions.bindArithmetic(name, function, List.of(first, second));
+    }
+
+    private static boolean isInterval(SqlNode node) {
+        return ExpressionBinder.getFunctionName(node).equals(Intervals.FUNCTION_NAME);
     }
 
     private Scalar compare(Function comparison, SqlCall call) {

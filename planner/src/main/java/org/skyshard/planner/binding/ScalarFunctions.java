@@ -88,6 +88,22 @@ final class ScalarFunctions {
                         Constant.createNull(arguments.get(0).type()),
                         arguments.get(0)));
 
+        define("DATE_PART EXTRACT", 2, 2, TimestampFunctions::extractField);
+        define("DATE_TRUNC", 2, 2, TimestampFunctions::truncateToUnit);
+        define("DATE_DIFF DATEDIFF", 3, 3, TimestampFunctions::countBoundaries);
+        define(
+                "YEAR MONTH DAY HOUR MINUTE SECOND",
+                1,
+                1,
+                (name, arguments) ->
+                        TimestampFunctions.extractField(name, List.of(Constant.of(name), arguments.getFirst())));
+        define("MJD_TO_TIMESTAMP", 1, 1, TimestampFunctions::convertFromMjd);
+        define("TIMESTAMP_TO_MJD", 1, 1, TimestampFunctions::convertToMjd);
+        define(
+                Intervals.FUNCTION_NAME,
+                1,
+                2,
+                (_, arguments) -> Intervals.bindLiteral(arguments).toDays());
         define("IFNULL", 2, 2, (_, arguments) -> bindCall("COALESCE", arguments));
         define("ISFINITE", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.LESS, arguments));
         define("ISINF", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.EQUAL, arguments));

@@ -10,6 +10,8 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
 
@@ -19,7 +21,7 @@ final class SelectList {
     record Item(
             String name, @Nullable SqlNode node, @Nullable Field field) {}
 
-    /** A bound item. {@code source} supplies the annotations of a plain column reference. */
+    /** A bound item. {@code source} supplies the annotations of a plain column reference or of IN_UNIT. */
     record Output(
             String name,
             Scalar value,
@@ -63,6 +65,12 @@ final class SelectList {
                     && expressions.getScope().aliases.get(Scope.normalizeName(item.name())) == node;
             boolean named = aliased || !item.name().equalsIgnoreCase(source.getName());
             return new Output(named ? item.name() : source.getName(), value, source.geometry(), source);
+        }
+        String unit = new UnitBinder(expressions).getTargetUnit(node);
+        if (!unit.isEmpty()) {
+            ColumnSchema schema = new ColumnSchema(item.name(), Field.getDataType(value), unit, "", "");
+            return new Output(
+                    item.name(), value, null, new Field(List.of(), schema, new Column(value.type()), null, false));
         }
         return new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, null);
     }

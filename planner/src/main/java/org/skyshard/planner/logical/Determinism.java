@@ -11,7 +11,7 @@ public final class Determinism {
     public static Relation makeRepeatable(Relation relation) {
         return isRepeatable(relation) || !Relations.getFreeColumns(relation).isEmpty()
                 ? relation
-                : new Relation.Shared(relation, new Object());
+                : new Relation.Shared(relation, new Relation.SharedKey());
     }
 
     /** Removes the {@link Relation.Shared} nodes that are referenced only once. */

@@ -111,6 +111,7 @@ public final class Estimator {
             case Relation.Expand(var input, var projections) -> estimateRows(input) * projections.size();
             case Relation.Union union ->
                 union.inputs().stream().mapToDouble(this::estimateRows).sum();
+            case Relation.Shared(var input, var key) -> estimateRows(input) * key.rowFraction;
             case Relation.Join join -> {
                 double leftRows = estimateRows(join.left());
                 double rightRows = estimateRows(join.right());

@@ -154,10 +154,24 @@ public sealed interface Relation {
     }
 
     /** A relation whose rows SQL does not determine. It is evaluated once for all nodes with the same key. */
-    record Shared(Relation input, Object key) implements Unary {
+    record Shared(Relation input, SharedKey key) implements Unary {
         @Override
         public List<Scalar> getScalars() {
             return List.of();
+        }
+    }
+
+    /** The identity of a shared relation. */
+    final class SharedKey {
+        /** Corrects the estimated row count of the input, where the rewrite that shares it knows better. */
+        final double rowFraction;
+
+        public SharedKey() {
+            this(1);
+        }
+
+        public SharedKey(double rowFraction) {
+            this.rowFraction = rowFraction;
         }
     }
 

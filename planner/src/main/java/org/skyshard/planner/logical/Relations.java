@@ -163,6 +163,11 @@ public final class Relations {
         return mapped;
     }
 
+    /** Returns the number of operators, with shared subtrees expanded. */
+    public static int countOperators(Relation relation) {
+        return countOperators(relation, 0, 0);
+    }
+
     private static int countOperators(Relation relation, int depth, int previousCount) {
         int count = previousCount + 1;
         QueryLimits.PLAN_DEPTH.check(depth);

@@ -14,6 +14,7 @@ import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Nullability;
+import org.skyshard.planner.logical.RankLimit;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.WindowFunction;

@@ -18,6 +18,7 @@ import org.skyshard.plan.Values;
 import org.skyshard.planner.PlannerOptions;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.RankLimit;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;

@@ -110,7 +110,7 @@ final class JoinReduction {
 
     private static Relation evaluateOnce(Relation relation) {
         return ChunkLocality.scansChunks(relation)
-                ? new Relation.Shared(relation, new Object())
+                ? new Relation.Shared(relation, new Relation.SharedKey())
                 : Determinism.makeRepeatable(relation);
     }
 

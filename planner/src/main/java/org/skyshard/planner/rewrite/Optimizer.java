@@ -28,6 +28,7 @@ public final class Optimizer {
         Set<Column> required = new HashSet<>(columns);
         Relation relation = PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
         relation = new JoinOrdering(estimator, options, overlapDegrees).rewrite(relation);
+        relation = new DisjunctiveJoins(estimator, options).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
         return Relations.select(addedOperators ? ColumnPruning.prune(reduced, required) : relation, columns);
@@ -37,7 +38,10 @@ public final class Optimizer {
     private Relation reduceExchanges(Relation original) {
         Relation relation = Relations.mapInputs(original, this::reduceExchanges);
         Relation rewritten = switch (relation) {
-            case Relation.Aggregate aggregate -> new AggregateRewriting(estimator, options).rewrite(aggregate);
+            case Relation.Filter filter -> new NearestMatch(estimator, options).rewrite(filter);
+            case Relation.Aggregate aggregate ->
+                new AggregateRewriting(estimator, options)
+                        .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
             case Relation.Join join -> new JoinReduction(estimator, options, overlapDegrees).rewrite(join);
             default -> relation;
         };

@@ -64,7 +64,7 @@ final class TokenAdapter {
     private int operatorCount;
 
     TokenAdapter(List<Token> input) {
-        this.input = input;
+        this.input = TimeSyntax.rewriteTokens(input);
     }
 
     List<Token> adaptTokens() {

@@ -87,6 +87,7 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
         addFeatures(xml, "adql-sets", List.of("UNION", "EXCEPT", "INTERSECT"));
         addFeatures(xml, "adql-common-table", List.of("WITH"));
         addFeatures(xml, "adql-type", List.of("CAST"));
+        addFeatures(xml, "adql-unit", List.of("IN_UNIT"));
         addFeatures(xml, "adql-offset", List.of("OFFSET"));
         xml.closeElement("language");
     }

@@ -13,33 +13,22 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.io.Content;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
-import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.coordinator.api.JobService;
-import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
 
-/**
- * Reads the tables that a request's UPLOAD parameters name. It never fetches a URL: the only URLs that it accepts are
- * those of the caller's own job results, which it reads from the result store.
- */
+/** Reads the inline tables that a request's UPLOAD parameters name. It refuses every URL. */
 public final class UploadReader implements AutoCloseable {
     private static final String INLINE_SCHEME = "param:";
-    private static final Pattern RESULT_URL = Pattern.compile("https?://\\S+/tap/async/([\\w-]+)/results/result");
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
-    private final JobAccess jobs;
     private final BufferBudget memory;
     private final Path temporaryDirectory;
     private final long maxBytes;
@@ -51,9 +40,8 @@ public final class UploadReader implements AutoCloseable {
     private final ExecutorService largeFilePool = createPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
-    public UploadReader(
-            JobService jobService, BufferBudget memory, Path temporaryDirectory, long maxBytes, long maxRows) {
-        jobs = new JobAccess(jobService);
+    public UploadReader(BufferBudget memory, Path temporaryDirectory, long maxBytes, long maxRows) {
+
         this.temporaryDirectory = temporaryDirectory;
         this.memory = memory;
         this.maxBytes = Math.min(maxBytes, memory.getTotalBytes());
@@ -129,13 +117,8 @@ public final class UploadReader implements AutoCloseable {
 
     private TableFiles.Table readTable(HttpCall call, String name, String location, long remainingBytes)
             throws IOException {
-        Matcher resultUrl = RESULT_URL.matcher(location);
-        if (resultUrl.matches()) {
-            return readJobResult(name, jobs.getOwnJob(call, resultUrl.group(1)).id(), remainingBytes);
-        } else if (!location.startsWith(INLINE_SCHEME)) {
-            throw createError(
-                    "upload " + name
-                            + " must be inline (param:PART) or the result of one of your jobs: this service does not fetch URLs");
+        if (!location.startsWith(INLINE_SCHEME)) {
+            throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
         }
         String partName = location.substring(INLINE_SCHEME.length());
         MultiPart.Part part = call.getParameters().getPart(partName);
@@ -143,24 +126,6 @@ public final class UploadReader implements AutoCloseable {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
         return readPart(name, part, remainingBytes);
-    }
-
-    private TableFiles.Table readJobResult(String name, String jobId, long remainingBytes) {
-        try (QueryResult result = jobs.jobService().openResult(jobId);
-                BatchSource rows = result.openRows()) {
-            List<Batch> batches = new ArrayList<>();
-            long byteCount = 0;
-            for (Batch batch; (batch = rows.readBatch()) != null; ) {
-                batches.add(batch);
-                byteCount += Batches.getByteSize(batch);
-                if (byteCount > remainingBytes) {
-                    throw new SkyshardException(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            "upload " + name + " exceeds the limit of " + maxBytes + " decoded bytes");
-                }
-            }
-            return new TableFiles.Table(result.getColumns(), batches);
-        }
     }
 
     private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {

@@ -148,6 +148,10 @@ final class RelationGenerator {
             condition = new JoinCondition(generatePlainPredicate(choices, both), pairCount);
         }
         String sql = condition.sql();
+        if (pairCount < MAXIMUM_ROW_COUNT && !pairs.isEmpty() && choices.pickChance(15)) {
+            List<Term> pair = choices.pickElement(pairs);
+            sql = "(" + sql + " OR " + pair.get(0) + " = " + pair.get(1) + ")";
+        }
         if (!pairs.isEmpty() && choices.pickChance(25)) {
             List<Term> pair = choices.pickElement(pairs);
             sql += " AND " + pair.get(0) + PredicateGenerator.pickComparison(choices) + pair.get(1);

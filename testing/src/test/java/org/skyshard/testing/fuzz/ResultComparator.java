@@ -3,11 +3,13 @@ package org.skyshard.testing.fuzz;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +32,15 @@ final class ResultComparator {
 
     /** Stands for the finite values of a term that may be infinite. */
     private static final double FINITE_MAGNITUDE = 1e8;
+
+    private static final class Pair {
+        final List<Object> actual;
+        List<Object> expected;
+
+        Pair(List<Object> actual) {
+            this.actual = actual;
+        }
+    }
 
     private final GeneratedQuery query;
     /** For each output, the inverse of its greatest tolerance, so that no column's rounding hides another's differences. */
@@ -75,13 +86,18 @@ final class ResultComparator {
                         .computeIfAbsent(sumInexactValues(row, false), _ -> new HashMap<>())
                         .merge(row.subList(0, outputs.size()), 1, Integer::sum);
             }
+            Map<List<Object>, List<Pair>> pairs = new HashMap<>();
             for (; position < actualRows.size() && position + query.offset() < end; position++) {
                 if (actualRows.get(position).size() != outputs.size()) {
                     return Optional.of(
                             "column count " + actualRows.get(position).size() + ", expected " + outputs.size());
                 }
                 List<Object> row = normalizeRow(actualRows.get(position), outputs);
-                if (!removeMatch(ties.getOrDefault(getExactKey(row), Collections.emptyNavigableMap()), row)) {
+                List<Object> key = getExactKey(row);
+                if (!addPair(
+                        ties.getOrDefault(key, Collections.emptyNavigableMap()),
+                        pairs.computeIfAbsent(key, _ -> new ArrayList<>()),
+                        row)) {
                     return Optional.of("unexpected row " + row + " at " + position + ", nearest unmatched "
                             + findNearest(ties.values(), row));
                 }
@@ -153,7 +169,39 @@ final class ResultComparator {
         return sum;
     }
 
-    private boolean removeMatch(NavigableMap<Double, Map<List<Object>, Integer>> candidates, List<Object> row) {
+    /**
+     * Pairs the row with an unpaired reference row. Equality within a tolerance is not transitive, so earlier rows may have
+     * to move to other reference rows: this is a breadth-first search for an augmenting path.
+     */
+    private boolean addPair(
+            NavigableMap<Double, Map<List<Object>, Integer>> unpaired, List<Pair> pairs, List<Object> row) {
+        Pair added = new Pair(row);
+        // For each pair that is asked to move, the pair that would take its reference row.
+        Map<Pair, Pair> successors = new HashMap<>();
+        Deque<Pair> queue = new ArrayDeque<>(List.of(added));
+        while (!queue.isEmpty()) {
+            Pair moved = queue.remove();
+            List<Object> available = removeMatch(unpaired, moved.actual);
+            if (available != null) {
+                for (Pair pair = moved; pair != null; pair = successors.get(pair)) {
+                    List<Object> released = pair.expected;
+                    pair.expected = available;
+                    available = released;
+                }
+                return pairs.add(added);
+            }
+            for (Pair pair : pairs) {
+                if (!successors.containsKey(pair) && countMatches(moved.actual, pair.expected) == outputs.size()) {
+                    successors.put(pair, moved);
+                    queue.add(pair);
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Removes and returns the nearest reference row that matches; null if there is none. */
+    private List<Object> removeMatch(NavigableMap<Double, Map<List<Object>, Integer>> candidates, List<Object> row) {
         double sum = sumInexactValues(row, false);
         double tolerance = sumInexactValues(row, true);
         List<Double> keys = new ArrayList<>(
@@ -173,10 +221,10 @@ final class ResultComparator {
                 if (rowCounts.isEmpty()) {
                     candidates.remove(key);
                 }
-                return true;
+                return match.get();
             }
         }
-        return false;
+        return null;
     }
 
     private List<Object> findNearest(

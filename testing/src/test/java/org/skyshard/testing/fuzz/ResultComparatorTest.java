@@ -39,6 +39,16 @@ class ResultComparatorTest {
     }
 
     @Test
+    void movesAnEarlierRowToPairALaterOne() {
+        ResultComparator comparator = new ResultComparator(new GeneratedQuery("", "", OUTPUTS, List.of(), 0, 2));
+        List<List<Object>> reference = List.of(List.of(1, 1000.0), List.of(1, 1000.0000012));
+        assertThat(comparator.findDifference(List.of(List.of(1, 1000.0000005), List.of(1, 999.9999995)), reference))
+                .isEmpty();
+        assertThat(comparator.findDifference(List.of(List.of(1, 1000.0000001), List.of(1, 999.9999995)), reference))
+                .isPresent();
+    }
+
+    @Test
     void rejectsRepeatedRow() {
         GeneratedQuery query = new GeneratedQuery("", "", OUTPUTS, List.of(), 0, 2);
         assertThat(new ResultComparator(query).findDifference(List.of(List.of(1, 0.1), List.of(1, 0.1)), REFERENCE))

@@ -7,6 +7,8 @@ import org.skyshard.testing.fuzz.Term.Kind;
 
 /** Generates scalar, IN, EXISTS and quantified subqueries, correlated or not. */
 final class SubqueryGenerator {
+    private static final double MAXIMUM_DISTANCE_COUNT = 4e6;
+
     private final QueryGenerator generator;
     private int remainingCount = 3;
     private int suppressionDepth;
@@ -31,6 +33,14 @@ final class SubqueryGenerator {
 
     Term generateScalar(Choices choices, Scope outer, Kind kind) {
         Body body = generateBody(choices, outer, 60);
+        if (kind == Kind.DOUBLE
+                && outer.correlatable()
+                && outer.rowCount() * body.scope().rowCount() < MAXIMUM_DISTANCE_COUNT
+                && !outer.findPositions().isEmpty()
+                && !body.scope().findPositions().isEmpty()
+                && choices.pickChance(60)) {
+            return generateNearestDistance(choices, outer, body);
+        }
         if (!choices.pickChance(25)) {
             for (int attempt = 0; attempt < 6; attempt++) {
                 Term aggregate = generator.aggregates.generateAggregate(choices, body.scope());
@@ -62,6 +72,18 @@ final class SubqueryGenerator {
         String grouping =
                 choices.pickChance(20) ? " GROUP BY " + pair.get(1) + " HAVING COUNT(*) > " + choices.pickIndex(4) : "";
         return pair.get(0) + operator + "(SELECT " + pair.get(1) + body.sql() + grouping + ")";
+    }
+
+    /** Selects the distance itself, since two right engines may order almost equal distances differently. */
+    private static Term generateNearestDistance(Choices choices, Scope outer, Body body) {
+        String distance = DualSql.createCall(
+                "distance",
+                choices.pickElement(outer.findPositions()).toString(),
+                choices.pickElement(body.scope().findPositions()).toString());
+        String sql = choices.pickChance(30)
+                ? "(SELECT MIN(" + distance + ")" + body.sql() + ")"
+                : "(SELECT " + distance + body.sql() + " ORDER BY 1 LIMIT 1 OFFSET " + choices.pickIndex(3) + ")";
+        return new Term(Kind.DOUBLE, sql, 180, false);
     }
 
     private Body generateBody(Choices parent, Scope outer, int correlatedPercent) {

@@ -1,9 +1,7 @@
-package org.skyshard.planner.physical;
+package org.skyshard.planner.logical;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
-import org.skyshard.planner.logical.Relation;
-import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
@@ -14,9 +12,9 @@ import org.skyshard.planner.scalar.Scalars;
  * A filter that keeps only the first {@code maximumRank} ranks of each window partition. A row's rank within its unit is
  * at most its rank overall, so units can apply the filter before the exchange, and the rows that remain keep their ranks.
  */
-record RankLimit(Relation.Window window, Column rank, long maximumRank) {
+public record RankLimit(Relation.Window window, Column rank, long maximumRank) {
     /** Returns null unless every call depends only on preceding rows' keys; COUNT(*) OVER (), for example, does not. */
-    static @Nullable RankLimit match(Relation.Filter filter) {
+    public static @Nullable RankLimit match(Relation.Filter filter) {
         Relation input = filter.input();
         Scalar condition = filter.condition();
         while (input instanceof Relation.Project project) {
@@ -41,7 +39,7 @@ record RankLimit(Relation.Window window, Column rank, long maximumRank) {
         return null;
     }
 
-    Scalar createCondition() {
+    public Scalar createCondition() {
         return Scalars.createPredicate(Function.LESS_OR_EQUAL, rank, Constant.of(maximumRank));
     }
 

@@ -1,0 +1,87 @@
+package org.skyshard.planner.binding;
+
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+
+/** Binds ADQL's IN_UNIT, for which it derives the unit of an expression from the units of its columns. */
+final class UnitBinder {
+    private static final String NAME = "IN_UNIT";
+
+    private final ExpressionBinder expressions;
+
+    UnitBinder(ExpressionBinder expressions) {
+        this.expressions = expressions;
+    }
+
+    Scalar bindConversion(SqlCall call) {
+        Coercions.checkArgumentCount(NAME, call.operandCount(), 2, 2);
+        Scalar value = Coercions.toDouble(NAME, expressions.bind(call.operand(0)));
+        String source = deriveUnit(call.operand(0));
+        if (source.isEmpty()) {
+            throw new InvalidCallException(
+                    NAME + " needs a value with a known unit: a column that declares one, DISTANCE, AREA,"
+                            + " or a sum, MIN, MAX, AVG or similar function of values that have the same unit");
+        }
+        return Scalars.apply(
+                Function.MULTIPLY, value, Constant.of(Unit.getConversionFactor(source, getTargetUnit(call))));
+    }
+
+    /** Returns the unit that a call of IN_UNIT gives; empty for any other node. */
+    String getTargetUnit(@Nullable SqlNode node) {
+        return node instanceof SqlCall call
+                        && ExpressionBinder.getFunctionName(call).equals(NAME)
+                ? Literals.requireText("the unit of " + NAME, expressions.bind(call.operand(1)))
+                : "";
+    }
+
+    /** Returns an empty string if the unit is unknown. That includes any product: {@code ra * 3600} is hardly in degrees. */
+    private String deriveUnit(SqlNode node) {
+        if (node instanceof SqlIdentifier identifier) {
+            Field field = expressions.findField(identifier);
+            return field == null ? "" : field.schema().unit();
+        }
+        if (!(node instanceof SqlCall call)) {
+            return "";
+        }
+        return switch (call.getKind()) {
+            case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> deriveCommonUnit(call.getOperandList());
+            case OVER, FILTER -> deriveUnit(call.operand(0));
+            default ->
+                switch (ExpressionBinder.getFunctionName(call)) {
+                    case NAME -> getTargetUnit(call);
+                    case "DISTANCE", "COORD1", "COORD2", "GALACTIC_LONGITUDE", "GALACTIC_LATITUDE" -> "deg";
+                    case "AREA" -> "deg**2";
+                    case "ABS",
+                            "MIN",
+                            "MAX",
+                            "SUM",
+                            "AVG",
+                            "MEDIAN",
+                            "STDDEV_POP",
+                            "STDDEV_SAMP",
+                            "COALESCE",
+                            "GREATEST",
+                            "LEAST" -> deriveCommonUnit(call.getOperandList());
+                    default -> "";
+                };
+        };
+    }
+
+    /** A literal has the unit of the other operands. */
+    private String deriveCommonUnit(List<SqlNode> operands) {
+        List<String> units = operands.stream()
+                .filter(operand -> !(operand instanceof SqlLiteral))
+                .map(this::deriveUnit)
+                .distinct()
+                .toList();
+        return units.size() == 1 ? units.getFirst() : "";
+    }
+}
