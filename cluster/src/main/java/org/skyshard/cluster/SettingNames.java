@@ -22,6 +22,7 @@ public final class SettingNames {
             "log.format",
             "log.level",
             "log.library_level",
+            "memory.idle_timeout",
             "metadata.session_timeout",
             "planner.exchange_bytes",
             "query.direct_producers",
@@ -43,6 +44,7 @@ public final class SettingNames {
             "scan.reads_per_second",
             "scan.sharing",
             "scan.threads",
+            "scan.warm_up",
             "scrub.bytes_per_second",
             "scrub.interval",
             "storage.directory_cache");

@@ -20,7 +20,7 @@ import org.skyshard.common.SkyshardException;
 /**
  * The shape and options of a local cluster, stored as {@code cluster.json}.
  *
- * @param workerCores 0 divides the machine's cores; the two memory sizes work likewise
+ * @param workerCores 0 divides the machine's cores; the two memory sizes, which are maximum heaps, work likewise
  */
 public record ClusterLayout(
         int formatVersion,

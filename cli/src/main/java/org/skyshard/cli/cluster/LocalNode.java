@@ -76,7 +76,7 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
                 .forEach(command::add);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(marker);
-        command.addAll(JvmOptions.createOptions(layout.computeCores(role), layout.computeHeapBytes(role)));
+        command.addAll(JvmOptions.createOptions(role, layout.computeCores(role), layout.computeHeapBytes(role)));
         command.addAll(layout.jvmOptions());
         command.addAll(List.of("-cp", classPath, Main.class.getName()));
         command.addAll(createArguments());
@@ -113,7 +113,6 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
                 "--dir=" + getDataDirectory(),
                 "--metadata=" + layout.metadataAddresses(),
                 "--cores=" + layout.computeCores(role),
-                "--memory=" + layout.computeHeapBytes(role),
                 "--ready-file=" + resolveRunFile(".ready")));
         arguments.addAll(
                 switch (role) {

@@ -1,6 +1,7 @@
 package org.skyshard.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
+import static org.skyshard.cli.node.JvmOptions.computeHeapBytes;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,14 +58,14 @@ final class StartCommand implements Callable<Integer> {
             names = "--worker-memory",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
-            description = "Each worker's heap, such as 2g. Default: a share of the memory.")
+            description = "The memory of each worker's process, such as 2g. Default: a share of the memory.")
     private @Nullable Long workerMemoryBytes;
 
     @Option(
             names = "--coordinator-memory",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
-            description = "Each coordinator's heap. Default: a share of the memory.")
+            description = "The memory of each coordinator's process. Default: a share of the memory.")
     private @Nullable Long coordinatorMemoryBytes;
 
     @Option(
@@ -130,8 +131,10 @@ final class StartCommand implements Callable<Integer> {
                 requireNonNullElse(workerCount, base.workerCount()),
                 requireNonNullElse(httpPort, base.httpPort()),
                 requireNonNullElse(workerCores, base.workerCores()),
-                requireNonNullElse(workerMemoryBytes, base.workerMemoryBytes()),
-                requireNonNullElse(coordinatorMemoryBytes, base.coordinatorMemoryBytes()),
+                workerMemoryBytes != null ? computeHeapBytes(workerMemoryBytes) : base.workerMemoryBytes(),
+                coordinatorMemoryBytes != null
+                        ? computeHeapBytes(coordinatorMemoryBytes)
+                        : base.coordinatorMemoryBytes(),
                 mergedSettings,
                 requireNonNullElse(jvmOptions, base.jvmOptions()));
     }

@@ -4,12 +4,15 @@ import com.google.common.collect.Lists;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import org.skyshard.cli.warmup.ExecutorWarmUp;
+import org.skyshard.cluster.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /** The options of a node's JVM, shared by {@code cluster start} and {@code node}. */
 public final class JvmOptions {
     private static final long MIN_HEAP_BYTES = 64 << 20;
+    private static final long FIXED_NATIVE_BYTES = 256 << 20;
 
     private JvmOptions() {}
 
@@ -18,12 +21,20 @@ public final class JvmOptions {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
-    public static List<String> createOptions(int coreCount, long heapBytes) {
+    /**
+     * Returns the maximum heap of a process that may use {@code memoryBytes} in all. The rest is for classes, compiled
+     * code, the compiler, stacks, network buffers and the collector's tables.
+     */
+    public static long computeHeapBytes(long memoryBytes) {
+        return Math.max(memoryBytes / 2, memoryBytes - memoryBytes / 8 - FIXED_NATIVE_BYTES);
+    }
+
+    public static List<String> createOptions(NodeRole role, int coreCount, long heapBytes) {
         if (heapBytes < MIN_HEAP_BYTES || coreCount < 1) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "a node needs at least 1 core and 64m of memory, but has " + coreCount + " cores and " + heapBytes
-                            + " bytes");
+                    "a node needs at least 1 core and 128m of memory, but has " + coreCount + " cores and a heap of "
+                            + heapBytes + " bytes");
         }
         long heapMegabytes = heapBytes >> 20;
         List<String> options = Lists.newArrayList(
@@ -33,7 +44,7 @@ public final class JvmOptions {
                 "-Xmx" + heapMegabytes + "m",
                 // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
                 // long.
-                "-XX:InitialHeapSize=" + heapMegabytes / 2 + "m",
+                "-XX:InitialHeapSize=" + heapMegabytes / 3 + "m",
                 "-XX:MinHeapSize=32m",
                 "-XX:NewSize=" + heapMegabytes / 4 + "m",
                 "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",
@@ -43,20 +54,30 @@ public final class JvmOptions {
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 // Column buffers below half a region are allocated in the young generation.
-                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 32) + "m",
-                // An idle node returns its heap to the operating system.
-                "-XX:G1PeriodicGCInterval=20000",
+                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 16) + "m",
                 "-XX:MinHeapFreeRatio=30",
-                "-XX:MaxHeapFreeRatio=60",
                 "-XX:TrimNativeHeapInterval=20000",
                 // Writes to the mapped statistics file can stall a safepoint behind a busy disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Djava.awt.headless=true",
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + Math.clamp(coreCount / 2, 2, 16),
                 "-Dio.netty.eventLoopThreads=2",
+                // An arena never frees its last 2 MB, and the default is two arenas for each core.
+                "-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + Math.clamp(coreCount / 4, 2, 8),
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 // A virtual thread keeps its carrier during file I/O.
                 "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, coreCount));
+        if (role == NodeRole.METADATA) {
+            // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
+            options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
+        } else {
+            // Only IdleHeapReleaser shrinks the heap. Otherwise each marking cycle would, and queries would fault it in again.
+            options.add("-XX:MaxHeapFreeRatio=100");
+        }
+        if (role != NodeRole.WORKER || coreCount < ExecutorWarmUp.MIN_CORE_COUNT) {
+            // Nearly halves the optimizing compiler's time, and slows scans by about 2% (journal/cold-start.md).
+            options.add("-XX:FreqInlineSize=100");
+        }
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }

@@ -2,6 +2,7 @@ package org.skyshard.cli.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.skyshard.cli.warmup.ExecutorWarmUp;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeRole;
@@ -37,18 +38,19 @@ public final class NodeCommand {
                             description = "This member's position in --metadata, from 0.")
                     int index)
             throws IOException {
-        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
-            MetadataMember member = new MetadataMember(new MemberConfiguration(
-                    MemberAddress.parseAddresses(options.metadataAddresses),
-                    index,
-                    options.directory,
-                    options.bindHost,
-                    NodeCredentials.loadCredentials(options.credentialsDirectory)));
-            components.accept(member);
-            while (!member.isServing()) {
-                Concurrency.sleepFor(Duration.ofMillis(50));
-            }
-        });
+        NodeProcess.runNode(
+                NodeRole.METADATA, options, specification.commandLine().getOut(), components -> {
+                    MetadataMember member = new MetadataMember(new MemberConfiguration(
+                            MemberAddress.parseAddresses(options.metadataAddresses),
+                            index,
+                            options.directory,
+                            options.bindHost,
+                            NodeCredentials.loadCredentials(options.credentialsDirectory)));
+                    components.accept(member);
+                    while (!member.isServing()) {
+                        Concurrency.sleepFor(Duration.ofMillis(50));
+                    }
+                });
     }
 
     @Command(name = "coordinator", description = "Run a coordinator, which serves TAP.")
@@ -62,30 +64,36 @@ public final class NodeCommand {
                             description = "The HTTP port (default: ${DEFAULT-VALUE}).")
                     int httpPort)
             throws IOException {
-        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
-            ClusterRuntime runtime =
-                    new ClusterRuntime(servingOptions.createConfiguration(NodeRole.COORDINATOR, options, httpPort));
-            components.accept(runtime);
-            CoordinatorNode coordinator = new CoordinatorNode(runtime);
-            components.accept(coordinator);
-            coordinator.start();
-            components.accept(TapServer.start(runtime, coordinator));
-            runtime.registerNode();
-            components.accept(runtime::deregisterNode);
-        });
+        NodeProcess.runNode(
+                NodeRole.COORDINATOR, options, specification.commandLine().getOut(), components -> {
+                    ClusterRuntime runtime = new ClusterRuntime(
+                            servingOptions.createConfiguration(NodeRole.COORDINATOR, options, httpPort));
+                    components.accept(runtime);
+                    CoordinatorNode coordinator = new CoordinatorNode(runtime);
+                    components.accept(coordinator);
+                    coordinator.start();
+                    components.accept(TapServer.start(runtime, coordinator));
+            components.accept(new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    runtime.registerNode();
+                    components.accept(runtime::deregisterNode);
+                });
     }
 
     @Command(name = "worker", description = "Run a worker, which stores and scans chunks.")
     void runWorker(@Mixin NodeOptions options, @Mixin ServingNodeOptions servingOptions) throws IOException {
-        NodeProcess.runNode(options, specification.commandLine().getOut(), components -> {
-            ClusterRuntime runtime =
-                    new ClusterRuntime(servingOptions.createConfiguration(NodeRole.WORKER, options, 0));
-            components.accept(runtime);
-            WorkerNode worker = new WorkerNode(runtime);
-            components.accept(worker);
-            worker.start();
-            runtime.registerNode();
-            components.accept(runtime::deregisterNode);
-        });
+        NodeProcess.runNode(
+                NodeRole.WORKER, options, specification.commandLine().getOut(), components -> {
+                    ClusterRuntime runtime =
+                            new ClusterRuntime(servingOptions.createConfiguration(NodeRole.WORKER, options, 0));
+                    components.accept(runtime);
+                    WorkerNode worker = new WorkerNode(runtime);
+                    components.accept(worker);
+                    worker.start();
+                    IdleHeapReleaser.releaseHeap();
+                    components.accept(new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    runtime.registerNode();
+                    components.accept(runtime::deregisterNode);
+                    components.accept(ExecutorWarmUp.startWarmUp(runtime, IdleHeapReleaser::releaseHeap));
+                });
     }
 }

@@ -39,8 +39,9 @@ final class NodeOptions {
             names = "--memory",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
-            description = "The maximum heap, such as 8g (default: a third of the machine's memory).")
-    long heapBytes = JvmOptions.getUsableMemoryBytes() / 3;
+            description =
+                    "The memory of the whole process, such as 8g, apart from the page cache (default: a third of the machine's memory).")
+    long memoryBytes = JvmOptions.getUsableMemoryBytes() / 3;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting from docs/deployment.md; repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();

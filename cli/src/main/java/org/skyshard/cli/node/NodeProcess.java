@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.skyshard.cli.LogConfigurator;
+import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.SettingNames;
 import org.skyshard.cluster.Settings;
 import org.slf4j.Logger;
@@ -28,9 +29,10 @@ final class NodeProcess {
 
     private NodeProcess() {}
 
-    static void runNode(NodeOptions options, PrintWriter output, Starter starter) throws IOException {
+    static void runNode(NodeRole role, NodeOptions options, PrintWriter output, Starter starter) throws IOException {
         if (options.printJvmOptions) {
-            JvmOptions.createOptions(options.coreCount, options.heapBytes).forEach(output::println);
+            JvmOptions.createOptions(role, options.coreCount, JvmOptions.computeHeapBytes(options.memoryBytes))
+                    .forEach(output::println);
             return;
         }
         SettingNames.validateNames(options.settings.keySet());

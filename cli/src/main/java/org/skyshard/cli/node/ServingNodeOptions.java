@@ -75,7 +75,7 @@ final class ServingNodeOptions {
                 options.metadataAddresses,
                 failureDomain != null ? failureDomain : host,
                 options.coreCount,
-                Math.min(options.heapBytes, Runtime.getRuntime().maxMemory()),
+                Runtime.getRuntime().maxMemory(),
                 options.credentialsDirectory,
                 new Settings(settings));
     }

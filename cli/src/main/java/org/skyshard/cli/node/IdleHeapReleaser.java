@@ -1,0 +1,70 @@
+package org.skyshard.cli.node;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.Settings;
+
+/**
+ * Returns the heap of an idle node to the operating system; a busy node's heap never shrinks ({@link JvmOptions}). The
+ * collection is a full one, because G1's periodic collections leave hundreds of megabytes of garbage for minutes.
+ */
+final class IdleHeapReleaser implements AutoCloseable {
+    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+    /** Heartbeats allocate less than this in an interval, and a few lookups per second allocate more. */
+    private static final long MAX_IDLE_ALLOCATED_BYTES = 2 << 20;
+
+    private static final String MIN_FREE_OPTION = "MinHeapFreeRatio";
+    private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
+
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("idle-heap").factory());
+    private final Duration idleTimeout;
+    private long allocatedBytes;
+    private Duration idleDuration = Duration.ZERO;
+
+    IdleHeapReleaser(Settings settings) {
+        idleTimeout = settings.getDuration("memory.idle_timeout", DEFAULT_IDLE_TIMEOUT);
+        var _ = timer.scheduleWithFixedDelay(this::checkActivity, 0, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Pauses the process for a full collection, and uncommits the free regions. Thread-safe. */
+    static synchronized void releaseHeap() {
+        HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        String minFreePercent = options.getVMOption(MIN_FREE_OPTION).getValue();
+        String maxFreePercent = options.getVMOption(MAX_FREE_OPTION).getValue();
+        options.setVMOption(MIN_FREE_OPTION, "0");
+        options.setVMOption(MAX_FREE_OPTION, "0");
+        // Each collector thread compacts into its own region. The second collection has less work, so fewer threads.
+        System.gc();
+        System.gc();
+        options.setVMOption(MAX_FREE_OPTION, maxFreePercent);
+        options.setVMOption(MIN_FREE_OPTION, minFreePercent);
+    }
+
+    private void checkActivity() {
+        long previousBytes = allocatedBytes;
+        allocatedBytes = threads.getTotalThreadAllocatedBytes();
+        if (allocatedBytes - previousBytes > MAX_IDLE_ALLOCATED_BYTES) {
+            idleDuration = Duration.ZERO;
+            return;
+        }
+        idleDuration = idleDuration.plus(CHECK_INTERVAL);
+        // It repeats, since a file stays mapped until the first collection after its cache entry has expired.
+        if (idleDuration.compareTo(idleTimeout) >= 0) {
+            idleDuration = Duration.ZERO;
+            releaseHeap();
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

@@ -1,0 +1,165 @@
+package org.skyshard.cli.warmup;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.Fragment;
+import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.Fragments;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.SharedScan;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
+import org.skyshard.storage.ChunkStore;
+import org.skyshard.storage.ChunkVisit;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.SlicePlanner;
+import org.skyshard.storage.StorageOptions;
+
+/** Executes plans on a {@link SampleRelease} in the calling thread, with one shared scan as in a convoy. */
+final class SampleRunner implements AutoCloseable {
+    private static final int SLICE_ROW_COUNT = 65_536;
+    private static final long MEMORY_BYTES = 128 << 20;
+
+    private final Path root;
+    private final ReleaseManifest manifest;
+    private final ChunkStore store;
+    private final MemoryBudget memory = new MemoryBudget(MEMORY_BYTES, null);
+    private final SharedScan scan = Fragments.createSharedScan();
+
+    SampleRunner(Path root, ReleaseManifest manifest) {
+        this.root = root;
+        this.manifest = manifest;
+        store = new ChunkStore(root, StorageOptions.DEFAULTS);
+    }
+
+    /** Returns each plan's result row count. Chunk stages with equal IDs share a scan. */
+    List<Integer> executePlans(List<QueryPlan> plans) {
+        List<Query> queries = plans.stream().map(Query::new).toList();
+        int stageCount =
+                plans.stream().mapToInt(QueryPlan::getStagesCount).max().orElse(0);
+        for (int stageId = 0; stageId < stageCount; stageId++) {
+            executeStages(queries, stageId);
+        }
+        return queries.stream().map(query -> query.resultRowCount).toList();
+    }
+
+    private void executeStages(List<Query> queries, int stageId) {
+        List<Fragment> fragments = new ArrayList<>();
+        List<FragmentInstance> instances = new ArrayList<>();
+        List<FragmentInstance> riders = new ArrayList<>();
+        try {
+            for (Query query : queries) {
+                if (stageId >= query.plan.getStagesCount()) {
+                    continue;
+                }
+                Stage stage = query.plan.getStages(stageId);
+                Fragment fragment = Fragments.compile(stage, query);
+                fragments.add(fragment);
+                fragment.prepare();
+                FragmentInstance instance =
+                        fragment.createInstance((partition, batch) -> query.addOutput(stageId, partition, batch));
+                instances.add(instance);
+                if (stage.getKind() == Stage.Kind.CHUNKS) {
+                    riders.add(instance);
+                } else {
+                    for (int unit = 0; unit < Math.max(1, stage.getUnitCount()); unit++) {
+                        instance.executeUnit(unit);
+                    }
+                }
+            }
+            scanChunk(riders);
+            for (FragmentInstance instance : instances) {
+                if (instance.getFailure() != null) {
+                    throw instance.getFailure();
+                }
+                instance.flush();
+            }
+        } finally {
+            instances.forEach(FragmentInstance::close);
+            fragments.forEach(Fragment::close);
+        }
+    }
+
+    private void scanChunk(List<FragmentInstance> riders) {
+        if (riders.isEmpty()) {
+            return;
+        }
+        try (ChunkVisit visit = store.openScan(manifest, 0)) {
+            for (Slice slice : SlicePlanner.findSlices(visit, "parent", List.of("child"), List.of(), SLICE_ROW_COUNT)) {
+                scan.execute(visit, slice, riders);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private final class Query implements FragmentContext {
+        private final QueryPlan plan;
+        /** Batches by stage ID and partition. */
+        private final ListMultimap<List<Integer>, Batch> outputs = ArrayListMultimap.create();
+
+        private int resultRowCount;
+
+        Query(QueryPlan plan) {
+            this.plan = plan;
+        }
+
+        void addOutput(int stageId, int partition, Batch batch) {
+            if (stageId == plan.getStagesCount() - 1) {
+                resultRowCount += batch.rowCount();
+            } else {
+                outputs.put(List.of(stageId, partition), Batches.copy(batch));
+            }
+        }
+
+        @Override
+        public BatchSource openInput(int stageId, int partition) {
+            return BatchSource.of(outputs.get(List.of(stageId, partition)));
+        }
+
+        @Override
+        public boolean isGatherOutput(int stageId) {
+            return plan.getStages(stageId).getOutput().getKind() == StageOutput.Kind.GATHER;
+        }
+
+        @Override
+        public int getIdColumn(String table) {
+            return manifest.getSchema().getTable(table).idColumn();
+        }
+
+        @Override
+        public TableData getTable(String table) {
+            return store.openReplicatedTable(manifest, table);
+        }
+
+        @Override
+        public MemoryBudget getMemory() {
+            return memory;
+        }
+
+        @Override
+        public Path createSpillFile() {
+            return root.resolve("spill-" + UUID.randomUUID());
+        }
+
+        @Override
+        public void reserveDisk(long bytes) {}
+
+        @Override
+        public void checkCancelled() {}
+    }
+}
