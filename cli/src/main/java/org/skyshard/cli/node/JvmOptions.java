@@ -71,7 +71,8 @@ public final class JvmOptions {
             // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
             options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
         } else {
-            // Only IdleHeapReleaser shrinks the heap. Otherwise each marking cycle would, and queries would fault it in again.
+            // Only IdleHeapReleaser shrinks the heap. Otherwise each marking cycle would, and queries would fault it in
+            // again.
             options.add("-XX:MaxHeapFreeRatio=100");
         }
         if (role != NodeRole.WORKER || coreCount < ExecutorWarmUp.MIN_CORE_COUNT) {

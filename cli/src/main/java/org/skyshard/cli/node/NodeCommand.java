@@ -73,7 +73,8 @@ public final class NodeCommand {
                     components.accept(coordinator);
                     coordinator.start();
                     components.accept(TapServer.start(runtime, coordinator));
-            components.accept(new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    components.accept(
+                            new IdleHeapReleaser(runtime.getConfiguration().settings()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                 });
@@ -90,7 +91,8 @@ public final class NodeCommand {
                     components.accept(worker);
                     worker.start();
                     IdleHeapReleaser.releaseHeap();
-                    components.accept(new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    components.accept(
+                            new IdleHeapReleaser(runtime.getConfiguration().settings()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                     components.accept(ExecutorWarmUp.startWarmUp(runtime, IdleHeapReleaser::releaseHeap));
