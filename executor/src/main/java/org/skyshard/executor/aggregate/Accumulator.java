@@ -16,8 +16,11 @@ interface Accumulator {
      */
     void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease);
 
-    /** As the other overload, with a lease of its own. */
-    default void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid) {
+    /**
+     * As {@link #addRows}, for the only input of a new accumulator. The state may then use arrays of {@code stateLease}, and is valid until that is closed.
+     */
+    default void addOnlyRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
         try (ArrayLease lease = new ArrayLease()) {
             addRows(arguments, rows, grouping, valid, lease);
         }
@@ -27,7 +30,7 @@ interface Accumulator {
 
     void mergeState(int group, StateReader input);
 
-    /** Returns a new column whose row i is the result for {@code groups[i]}. */
+    /** Returns a new column whose row i is the result for {@code groups[i]}. The groups are ascending and distinct. */
     ColumnVector computeResults(AggregateCall call, int[] groups, int count);
 
     long getRetainedBytes();

@@ -40,6 +40,11 @@ final class ClusterAggregator implements ClusteredOperator.ClusterTransform {
         ClusterGroups groups = divider.hasSubkey()
                 ? ClusterGroups.createFromDivision(divider.divideClusters(batch, clusters, lease))
                 : ClusterGroups.createFromClusters(batch, clusters);
-        return new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups);
+        return new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups, lease);
+    }
+
+    @Override
+    public boolean prefersCompactBatches() {
+        return false;
     }
 }

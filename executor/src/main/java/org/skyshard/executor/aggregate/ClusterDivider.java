@@ -51,7 +51,7 @@ public final class ClusterDivider {
         }
         CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
-            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows);
+            return divideByCodes(codes, clusters, batch, groupedRows);
         }
         int[] rows = batch.getSelection().getRows();
         int[] ids = lease.takeInts(count);
@@ -62,20 +62,21 @@ public final class ClusterDivider {
         return new Division(
                 groupedRows,
                 Segments.sortByIds(rows, ids, count, groupCount, groupedRows),
-                Indexes.createSequence(0, groupCount),
+                Indexes.getIdentity(groupCount),
                 new RowBatch.Runs(groupOffsets, clusters.getCount()));
     }
 
     /** Orders the rows by code, and finds each group's extent by counting bits. */
-    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows) {
-        int[] codeOffsets = codes.concatenateRows(groupedRows).offsets();
+    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, RowBatch batch, int[] groupedRows) {
+        int[] codeOffsets =
+                codes.concatenateRows(batch.getSelection(), groupedRows).offsets();
         int clusterCount = clusters.getCount();
         int[] offsets = new int[codes.bitmaps().size() * clusterCount + 1];
         int[] segmentGroups = new int[offsets.length];
         int[] groupOffsets = new int[clusterCount + 1];
         int segmentCount = 0;
         for (int code = 0; code < codes.bitmaps().size(); code++) {
-            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batchRowCount);
+            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batch.getRowCount());
             int previousEnd = codeOffsets[code];
             for (int cluster = 0; cluster < clusterCount; cluster++) {
                 int end = codeOffsets[code] + ranks.countBefore(clusters.endRows()[cluster]);

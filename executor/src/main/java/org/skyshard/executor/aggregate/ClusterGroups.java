@@ -19,7 +19,7 @@ record ClusterGroups(
         int[] offsets = clusters.segments().offsets();
         int[] starts = rows.isDense() ? clusters.firstRows() : offsets;
         int[] ends = rows.isDense() ? clusters.endRows() : Arrays.copyOfRange(offsets, 1, count + 1);
-        int[] sequence = Indexes.createSequence(0, count + 1);
+        int[] sequence = Indexes.getIdentity(count + 1);
         Grouping grouping = Grouping.createFromRuns(rows.getCount(), starts, ends, sequence, count);
         return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count));
     }

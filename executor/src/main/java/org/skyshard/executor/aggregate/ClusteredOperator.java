@@ -12,12 +12,18 @@ import org.skyshard.plan.PlanTypes;
 public final class ClusteredOperator implements Operator {
     private final ClusterAligner aligner;
     private final Operator downstream;
+    private final boolean prefersCompactBatches;
 
     /** Computes the output of a batch of whole clusters. */
     @FunctionalInterface
     public interface ClusterTransform {
         /** The result may read the batch and the lease's arrays, which are valid while it is consumed. */
         RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease);
+
+        /** See {@link Operator#prefersCompactBatches}. It holds for a transform that passes the input rows on. */
+        default boolean prefersCompactBatches() {
+            return true;
+        }
     }
 
     public ClusteredOperator(
@@ -27,6 +33,7 @@ public final class ClusteredOperator implements Operator {
             ExecutionContext context,
             Operator downstream) {
         this.downstream = downstream;
+        prefersCompactBatches = transform.prefersCompactBatches();
         aligner = new ClusterAligner(
                 PlanTypes.getOutputTypes(node.getInputs(0)),
                 List.of(clusteredColumn),
@@ -57,6 +64,11 @@ public final class ClusteredOperator implements Operator {
     @Override
     public boolean isSatisfied() {
         return downstream.isSatisfied();
+    }
+
+    @Override
+    public boolean prefersCompactBatches() {
+        return prefersCompactBatches;
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.plan.AggregateCall;
 
-/** The groups of a batch of whole clusters. It reads the input batch, and is valid as long as that is. */
+/** The groups of a batch of whole clusters. It is valid as long as the input batch and the lease are. */
 final class ClusteredResultBatch extends ResultBatch {
     /** Up to this share of the rows, listing those of the requested groups costs less than aggregating all. */
     private static final double MAXIMUM_SUBSET_FRACTION = 0.15;
@@ -24,6 +24,7 @@ final class ClusteredResultBatch extends ResultBatch {
     private final RunDeduplicator[] deduplicators;
     private final RowBatch input;
     private final ClusterGroups groups;
+    private final ArrayLease lease;
     private final Accumulator[] accumulators;
 
     /** {@code deduplicators} has an element for each DISTINCT state. */
@@ -32,13 +33,15 @@ final class ClusteredResultBatch extends ResultBatch {
             int clusteredColumn,
             RunDeduplicator[] deduplicators,
             RowBatch input,
-            ClusterGroups groups) {
+            ClusterGroups groups,
+            ArrayLease lease) {
         super(groups.count(), layout.getOutputColumnCount());
         this.layout = layout;
         this.clusteredColumn = clusteredColumn;
         this.deduplicators = deduplicators;
         this.input = input;
         this.groups = groups;
+        this.lease = lease;
         accumulators = new Accumulator[layout.getStates().size()];
     }
 
@@ -66,14 +69,12 @@ final class ClusteredResultBatch extends ResultBatch {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }
             List<ColumnVector> arguments = definition.getArguments(input);
-            long[] valid = definition.applyFilter(input, groups.rows());
+            long[] valid = definition.applyFilter(input, groups.rows(), lease);
             if (definition.isDistinct()) {
-                try (ArrayLease lease = new ArrayLease()) {
-                    deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid, lease);
-                }
+                deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid, lease);
             }
             accumulators[state] = definition.createAccumulatorIgnoringDistinct(groups.count());
-            accumulators[state].addRows(arguments, groups.rows(), groups.grouping(), valid);
+            accumulators[state].addOnlyRows(arguments, groups.rows(), groups.grouping(), valid, lease);
         }
         return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
     }

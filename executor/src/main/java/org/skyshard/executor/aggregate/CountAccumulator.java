@@ -38,7 +38,7 @@ final class CountAccumulator implements Accumulator {
             return;
         }
         if (grouping.hasRuns()) {
-            addRuns(grouping, new BitRanks(valid, grouping.getCount()));
+            addRuns(grouping, valid);
             return;
         }
         if (grouping.getSharedCounts() == null) {
@@ -89,8 +89,9 @@ final class CountAccumulator implements Accumulator {
     }
 
     long[] gatherCounts(int[] groups, int count, long[] gathered) {
-        for (int i = 0; i < count; i++) {
-            gathered[i] = getCount(groups[i]);
+        Indexes.gatherAscending(counts, groups, count, gathered);
+        for (int i = 0; sharedCounts != null && i < count; i++) {
+            gathered[i] += sharedCounts.counts[groups[i]];
         }
         return gathered;
     }
@@ -100,12 +101,26 @@ final class CountAccumulator implements Accumulator {
         return 8L * counts.length;
     }
 
-    private void addRuns(Grouping grouping, BitRanks ranks) {
+    private void addRuns(Grouping grouping, long[] valid) {
         int[] starts = grouping.getRunStarts();
         int[] ends = grouping.getRunEnds();
         int[] groups = grouping.getRunGroups();
-        for (int run = 0; run < grouping.getRunCount(); run++) {
-            counts[groups[run]] += ranks.countBefore(ends[run]) - ranks.countBefore(starts[run]);
+        long[] output = counts;
+        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        if (ranks.countBefore(grouping.getCount()) == grouping.getCount()) {
+            for (int run = 0; run < grouping.getRunCount(); run++) {
+                output[groups[run]] += ends[run] - starts[run];
+            }
+        } else if (grouping.mayOverlap()) {
+            for (int run = 0; run < grouping.getRunCount(); run++) {
+                output[groups[run]] += ranks.countBefore(ends[run]) - ranks.countBefore(starts[run]);
+            }
+        } else {
+            for (int run = 0, previousRank = 0; run < grouping.getRunCount(); run++) {
+                int rank = ranks.countBefore(ends[run]);
+                output[groups[run]] += rank - previousRank;
+                previousRank = rank;
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import static org.skyshard.executor.aggregate.ValueKernels.LONGS;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /** Vector loops over the digits of {@link WideNumbers}, with one row in each lane. Arrays are padded to whole vectors. */
 final class DigitKernels {
@@ -20,6 +21,9 @@ final class DigitKernels {
     private static final long CARRY_OFFSET_BITS = Double.doubleToRawLongBits(CARRY_OFFSET);
     /** Far above the relative error of a correction that is large enough to decide a rounding. */
     private static final double CORRECTION_TOLERANCE = 0x1p-36;
+
+    /** Below this, a divisor is converted exactly; {@link #loadDigits} maps any larger row count to at least this. */
+    private static final double MAXIMUM_DIVISOR = 0x1p51;
 
     private DigitKernels() {}
 
@@ -68,21 +72,36 @@ final class DigitKernels {
     }
 
     /**
-     * Replaces {@code high} by the correctly rounded {@code (high + low) * scale / divisors}, or by infinity where the
-     * quotient is too close to a rounding boundary to tell. {@code scale} is a power of two.
+     * Replaces {@code high} by the correctly rounded {@code (high + low) * scale / (firstDivisors * secondDivisors)}, and clears the row's bit in {@code unfinishedRows}; unless the quotient is too close to a
+     * rounding boundary to tell, or the divisor is too large. {@code scale} is a power of two.
      */
-    static void divideRounded(double[] high, double[] low, double[] divisors, double scale, int count) {
+    static void divideRounded(
+            double[] high,
+            double[] low,
+            long[] firstDivisors,
+            long @Nullable [] secondDivisors,
+            double scale,
+            int count,
+            long[] unfinishedRows) {
         for (int i = 0; i < count; i += LANES) {
             DoubleVector dividend = DoubleVector.fromArray(DOUBLES, high, i);
-            DoubleVector divisor = DoubleVector.fromArray(DOUBLES, divisors, i);
+            DoubleVector divisor = loadDigits(firstDivisors, i);
+            if (secondDivisors != null) {
+                divisor = divisor.mul(loadDigits(secondDivisors, i));
+            }
             DoubleVector quotient = dividend.div(divisor);
             DoubleVector remainder = quotient.neg().fma(divisor, dividend).add(DoubleVector.fromArray(DOUBLES, low, i));
             DoubleVector correction = remainder.div(divisor);
             DoubleVector first = quotient.add(correction.mul(1 - CORRECTION_TOLERANCE));
             DoubleVector second = quotient.add(correction.mul(1 + CORRECTION_TOLERANCE));
-            first.mul(scale)
-                    .blend(Double.POSITIVE_INFINITY, first.sub(second).abs().compare(VectorOperators.GT, 0))
-                    .intoArray(high, i);
+            first.mul(scale).intoArray(high, i);
+            // A divisor of zero gives NaN, which is final.
+            long unfinished = first.sub(second)
+                    .abs()
+                    .compare(VectorOperators.GT, 0)
+                    .or(divisor.compare(VectorOperators.GE, MAXIMUM_DIVISOR))
+                    .toLong();
+            unfinishedRows[i >>> 6] &= ~((~unfinished & (1L << LANES) - 1) << i);
         }
     }
 

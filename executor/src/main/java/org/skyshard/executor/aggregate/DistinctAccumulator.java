@@ -145,11 +145,14 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
             index += entryIds[row] == firstNewEntry + index ? 1 : 0;
         }
         InputRows newRows = InputRows.createFromList(rows, newCount);
-        delegate.addRows(
-                batch.columns().subList(0, argumentTypes.size()),
-                newRows,
-                Grouping.createFromIds(newGroups, newCount),
-                newRows.createValidBitmap());
+        try (ArrayLease lease = new ArrayLease()) {
+            delegate.addRows(
+                    batch.columns().subList(0, argumentTypes.size()),
+                    newRows,
+                    Grouping.createFromIds(newGroups, newCount),
+                    newRows.createValidBitmap(lease),
+                    lease);
+        }
         entryIndex = null;
     }
 

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -26,6 +27,7 @@ final class ExactSums {
     private long[][] limbs = NO_LIMBS;
     private int firstLimb;
     private int capacity;
+    private @Nullable ArrayLease limbLease;
 
     /** The total magnitude of the untested additions since all elements were last tested. */
     private long usedHeadroom;
@@ -51,6 +53,11 @@ final class ExactSums {
         for (int index = 0; index < limbs.length; index++) {
             limbs[index] = Arrays.copyOf(limbs[index], capacity);
         }
+    }
+
+    /** Makes new limbs arrays of the lease. The capacity must not change afterwards. */
+    void takeLimbsFrom(ArrayLease lease) {
+        limbLease = lease;
     }
 
     long getRetainedBytes() {
@@ -162,10 +169,10 @@ final class ExactSums {
         for (int limbIndex = firstLimb; limbIndex < firstLimb + limbs.length; limbIndex++) {
             long[] limb = getLimb(limbIndex);
             long carryBits = 0;
-            for (long element : limb) {
-                carryBits |= element + CARRY_THRESHOLD;
+            for (int group = 0; group < capacity; group++) {
+                carryBits |= limb[group] + CARRY_THRESHOLD;
             }
-            for (int group = 0; needsCarry(carryBits) && group < limb.length; group++) {
+            for (int group = 0; needsCarry(carryBits) && group < capacity; group++) {
                 addDigit(limb, limbIndex, group, 0);
             }
         }
@@ -196,7 +203,7 @@ final class ExactSums {
         System.arraycopy(limbs, 0, extended, firstLimb - start, limbs.length);
         for (int index = 0; index < extended.length; index++) {
             if (extended[index] == null) {
-                extended[index] = new long[capacity];
+                extended[index] = limbLease == null ? new long[capacity] : limbLease.takeZeroLongs(capacity);
             }
         }
         limbs = extended;

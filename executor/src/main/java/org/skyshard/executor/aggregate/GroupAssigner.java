@@ -46,7 +46,9 @@ final class GroupAssigner {
         if (codes != null) {
             int[] groupedRows = lease.takeInts(count);
             return assignSegments(
-                    groupedRows, codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
+                    groupedRows,
+                    codes.concatenateRows(selection, groupedRows),
+                    codes.insertKeys(batch, keyColumns, table));
         }
         InputRows rows = InputRows.createFromSelection(selection, batch.getRowCount());
         if (expectsRuns) {
@@ -58,7 +60,7 @@ final class GroupAssigner {
         if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
             int[] groupedRows = lease.takeInts(count);
             Segments segments = Segments.sortByIds(selection.getRows(), ids, count, groupCount, groupedRows);
-            return assignSegments(groupedRows, segments, Indexes.createSequence(0, groupCount));
+            return assignSegments(groupedRows, segments, Indexes.getIdentity(groupCount));
         }
         return new Assignment(rows, Grouping.createFromIds(ids, count));
     }

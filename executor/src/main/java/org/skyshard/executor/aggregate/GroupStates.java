@@ -132,7 +132,7 @@ final class GroupStates {
 
     private void reserveGroups() {
         if (table.getGroupCount() > capacity) {
-            capacity = Math.max(table.getGroupCount(), capacity + capacity / 2);
+            capacity = Math.max(table.getGroupCount(), capacity + capacity / 4);
             for (Accumulator accumulator : accumulators) {
                 accumulator.resize(capacity);
             }

@@ -6,16 +6,27 @@ import org.skyshard.executor.operator.ArrayLease;
 
 /** An append-only list of keys for each group, stored as one array that is sorted by group when it is read. */
 final class GroupedKeys {
-    private long[] keys = new long[ArrayLease.PADDING];
+    private long[] keys;
     private int keyCount;
     /** Segment i holds consecutive keys of group {@code segmentGroups[i]}, and ends at {@code segmentEnds[i]}. */
-    private int[] segmentGroups = new int[4];
+    private int[] segmentGroups;
 
-    private int[] segmentEnds = new int[4];
+    private int[] segmentEnds;
     private int segmentCount;
     private boolean sorted = true;
     /** The start of each group's keys and the end of the last; null after an append. */
     private int @Nullable [] groupOffsets;
+
+    GroupedKeys() {
+        this(new long[ArrayLease.PADDING], 4);
+    }
+
+    /** Starts without committed keys in a padded array, which may hold those of the first commits. */
+    GroupedKeys(long[] keys, int segmentCapacity) {
+        this.keys = keys;
+        segmentGroups = new int[segmentCapacity];
+        segmentEnds = new int[segmentCapacity];
+    }
 
     /** Returns the array of keys, with room for {@code count} more and for padding. */
     long[] reserveKeys(int count) {

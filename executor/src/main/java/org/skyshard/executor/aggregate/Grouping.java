@@ -19,6 +19,7 @@ final class Grouping {
     private final int[] runEnds;
     private final int[] runGroups;
     private final int runCount;
+    private boolean mayOverlap;
     private int @Nullable [] groupIds;
     private @Nullable CountAccumulator sharedCounts;
 
@@ -45,9 +46,20 @@ final class Grouping {
         return createFromRuns(segments.getPositionCount(), segments.offsets(), ends, groups, segments.count());
     }
 
-    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. Neither bound decreases. */
+    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. The runs are ascending and disjoint. */
     static Grouping createFromRuns(int count, int[] starts, int[] ends, int[] groups, int runCount) {
         return new Grouping(count, starts, ends, groups, runCount);
+    }
+
+    /** Group i has the positions {@code [starts[i], ends[i])}, for each position i. Neither bound decreases. */
+    static Grouping createFromFrames(int count, int[] starts, int[] ends) {
+        Grouping grouping = new Grouping(count, starts, ends, Indexes.getIdentity(count), count);
+        grouping.mayOverlap = true;
+        return grouping;
+    }
+
+    boolean mayOverlap() {
+        return mayOverlap;
     }
 
     int getCount() {

@@ -119,9 +119,11 @@ final class HistogramAccumulator implements Accumulator {
         for (int i = 0; i < count; i++) {
             values[i] = OrderedKeys.convertToDouble(keys[i], type);
         }
-        double[] lowerBounds = rows.gatherDoubles(arguments.get(1), valid, lease);
+        rows.excludeNulls(arguments.get(1), valid);
+        double[] lowerBounds = rows.gatherDoubles(arguments.get(1), lease);
         belowCounts.addPositions(grouping, ValueKernels.removeLess(values, lowerBounds, count, valid));
-        ValueKernels.removeLess(rows.gatherDoubles(arguments.get(2), valid, lease), values, count, valid);
+        rows.excludeNulls(arguments.get(2), valid);
+        ValueKernels.removeLess(rows.gatherDoubles(arguments.get(2), lease), values, count, valid);
     }
 
     /** The bounds enclose the ranks of both kinds of percentile. */

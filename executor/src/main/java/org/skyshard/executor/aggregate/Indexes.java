@@ -4,7 +4,25 @@ import java.util.Arrays;
 
 /** Arrays of row or group indexes. */
 public final class Indexes {
+    private static final int[] IDENTITY = createSequence(0, 1 << 15);
+
     private Indexes() {}
+
+    /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
+    public static int[] getIdentity(int count) {
+        return count <= IDENTITY.length ? IDENTITY : createSequence(0, count);
+    }
+
+    /** Writes {@code values[indexes[i]]} for each i below {@code count}, where the indexes are ascending and distinct. */
+    static void gatherAscending(long[] values, int[] indexes, int count, long[] output) {
+        if (count > 0 && indexes[count - 1] - indexes[0] == count - 1) {
+            System.arraycopy(values, indexes[0], output, 0, count);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
+    }
 
     /** Returns {@code first, first + 1, ...}, with {@code count} elements. */
     public static int[] createSequence(int first, int count) {
@@ -45,10 +63,12 @@ public final class Indexes {
 
     /** Returns the first index in [start, end) of the ascending values whose element exceeds {@code limit}, or {@code end}. */
     static int findFirstGreater(int[] values, int start, int end, int limit) {
-        int index = start;
-        while (index < end && values[index] <= limit) {
-            index++;
+        int first = start;
+        for (int length = end - start; length > 0; length >>>= 1) {
+            int middle = first + (length - 1 >>> 1);
+            int greaterMask = limit - values[middle] >> 31;
+            first += middle + 1 - first & ~greaterMask;
         }
-        return index;
+        return first;
     }
 }

@@ -76,7 +76,7 @@ final class InputRows {
     int[] getRows() {
         if (rows == null) {
             rows = dense && count > Objects.requireNonNull(selection).getCount()
-                    ? Indexes.createSequence(0, count)
+                    ? Indexes.getIdentity(count)
                     : Objects.requireNonNull(selection).getRows();
         }
         return rows;
@@ -106,15 +106,24 @@ final class InputRows {
         return bits;
     }
 
-    /** Returns a new bitmap of the positions whose rows are selected. */
-    long[] createValidBitmap() {
-        long[] bits = new long[Bitmaps.getWordCount(count) + 1];
-        if (dense && selection != null) {
-            System.arraycopy(selection.getBitmap(), 0, bits, 0, bits.length - 1);
-            return bits;
+    /** Returns a bitmap of the positions whose rows are selected, with a clear word to spare. */
+    long[] createValidBitmap(ArrayLease lease) {
+        if (!dense || selection == null || selection.getCount() == count) {
+            return createFullBitmap(count, lease);
         }
+        int wordCount = Bitmaps.getWordCount(count);
+        long[] bits = lease.takeLongs(wordCount);
+        System.arraycopy(selection.getBitmap(), 0, bits, 0, wordCount);
+        bits[wordCount] = 0;
+        return bits;
+    }
+
+    /** Returns a bitmap of {@code count} set bits, with a clear word to spare. */
+    static long[] createFullBitmap(int count, ArrayLease lease) {
+        long[] bits = lease.takeLongs(Bitmaps.getWordCount(count));
         Arrays.fill(bits, 0, count >>> 6, -1L);
         bits[count >>> 6] = (1L << count) - 1;
+        bits[(count >>> 6) + 1] = 0;
         return bits;
     }
 
@@ -139,15 +148,14 @@ final class InputRows {
         }
     }
 
-    /** Reads a REAL or DOUBLE column, clears its NULL positions in {@code valid}, and writes zero at invalid ones. */
-    double[] gatherDoubles(ColumnVector column, long[] valid, ArrayLease lease) {
-        Addends addends = Addends.gatherComponents(column, this, valid, lease).getFirst();
-        if (addends.floats() == null) {
-            return addends.doubles();
-        }
+    /** Returns the values of a REAL or DOUBLE column by position, with padding. The caller must not modify them. */
+    double[] gatherDoubles(ColumnVector column, ArrayLease lease) {
         double[] doubles = lease.takeDoubles(count);
-        addends.copyValues(0, count, doubles);
-        return doubles;
+        if (column instanceof FloatColumn(float[] values)) {
+            ValueKernels.widenFloats(gatherValues(values, lease.takeFloats(count)), 0, count, doubles);
+            return doubles;
+        }
+        return gatherValues(((DoubleColumn) column).values(), doubles);
     }
 
     /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */

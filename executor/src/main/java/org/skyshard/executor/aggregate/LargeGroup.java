@@ -16,6 +16,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.sort.ExternalSorter;
@@ -145,8 +146,14 @@ final class LargeGroup extends ResultBatch {
 
     private static void addValues(Batch batch, Accumulator accumulator) {
         InputRows rows = InputRows.createForRuns(new PlainRowBatch(batch));
-        accumulator.addRows(
-                batch.columns(), rows, Grouping.createSingleGroup(batch.rowCount()), rows.createValidBitmap());
+        try (ArrayLease lease = new ArrayLease()) {
+            accumulator.addRows(
+                    batch.columns(),
+                    rows,
+                    Grouping.createSingleGroup(batch.rowCount()),
+                    rows.createValidBitmap(lease),
+                    lease);
+        }
     }
 
     private void readStates(StateDefinition definition, Consumer<StateReader> consumer) {

@@ -71,6 +71,15 @@ final class MomentAccumulator implements Accumulator {
     }
 
     @Override
+    public void addOnlyRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+        for (ExactSums sum : sums) {
+            sum.takeLimbsFrom(stateLease);
+        }
+        Accumulator.super.addOnlyRows(arguments, rows, grouping, valid, stateLease);
+    }
+
+    @Override
     public void combineGroups(int[] targets, int[] sources, int count) {
         counts.combineGroups(targets, sources, count);
         for (int i = 0; i < count; i++) {

@@ -25,7 +25,7 @@ public final class OrderedKeys {
         long[] keys = lease.takeLongs(rows.getCount());
         if (column instanceof FloatColumn || column instanceof DoubleColumn) {
             try (ArrayLease temporary = new ArrayLease()) {
-                KeyKernels.encodeDoubles(rows.gatherDoubles(column, valid, temporary), rows.getCount(), keys);
+                KeyKernels.encodeDoubles(rows.gatherDoubles(column, temporary), rows.getCount(), valid, keys);
             }
         } else {
             rows.gatherLongs(column, keys, valid);

@@ -18,7 +18,7 @@ import org.skyshard.plan.PlanTypes;
 /** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
 final class PercentileAccumulator implements ValueRetainingAccumulator {
     private final DataType type;
-    private final GroupedKeys values = new GroupedKeys();
+    private GroupedKeys values = new GroupedKeys();
     private int capacity;
 
     PercentileAccumulator(DataType type) {
@@ -35,14 +35,9 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
         if (grouping.hasRuns() && rows.getCount() > 0) {
-            int offset = values.getKeyCount();
-            Selection positions = new RowSelection().setBitmap(valid, rows.getCount());
-            CompressKernels.compressValues(keys, positions, rows.getCount(), keys);
-            System.arraycopy(keys, 0, values.reserveKeys(positions.getCount()), offset, positions.getCount());
-            BitRanks ranks = new BitRanks(valid, rows.getCount());
-            for (int run = 0; run < grouping.getRunCount(); run++) {
-                values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));
-            }
+            int keyCount = compressKeys(keys, rows.getCount(), valid);
+            System.arraycopy(keys, 0, values.reserveKeys(keyCount), values.getKeyCount(), keyCount);
+            commitRuns(grouping, valid);
             return;
         }
         int[] groupIds = grouping.getGroupIds();
@@ -51,6 +46,19 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
                 values.appendKey(groupIds[i], keys[i]);
             }
         }
+    }
+
+    @Override
+    public void addOnlyRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+        if (!grouping.hasRuns() || rows.getCount() == 0) {
+            addRows(arguments, rows, grouping, valid, stateLease);
+            return;
+        }
+        long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, stateLease);
+        compressKeys(keys, rows.getCount(), valid);
+        values = new GroupedKeys(keys, grouping.getRunCount());
+        commitRuns(grouping, valid);
     }
 
     /** Writes the count and the values: four bytes for a REAL, and a key of eight bytes otherwise. */
@@ -92,19 +100,26 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         int[] offsets = values.getGroupOffsets(capacity);
-        KeySelector selector = new KeySelector();
+
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        if (count == 0) {
+            return results.build();
+        }
         results.reserve(count);
-        for (int i = 0; i < count; i++) {
-            int start = offsets[groups[i]];
-            int end = offsets[groups[i] + 1];
-            if (start == end) {
-                results.appendNull();
-                continue;
+        try (ArrayLease lease = new ArrayLease()) {
+            KeySelector selector =
+                    new KeySelector(values.getKeys(), offsets[groups[0]], offsets[groups[count - 1] + 1], lease);
+            for (int i = 0; i < count; i++) {
+                int start = offsets[groups[i]];
+                int end = offsets[groups[i] + 1];
+                if (start == end) {
+                    results.appendNull();
+                    continue;
+                }
+                PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
+                selector.selectRanks(start, end, ranks);
+                appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
             }
-            PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
-            selector.selectRanks(values.getKeys(), start, end, ranks);
-            appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
         }
         return results.build();
     }
@@ -126,6 +141,23 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
         } else {
             results.appendDouble(ranks.interpolateValues(
                     OrderedKeys.convertToDouble(lowerKey, type), OrderedKeys.convertToDouble(upperKey, type)));
+        }
+    }
+
+    /** Moves the valid keys to the start of the array, and returns their count. */
+    private static int compressKeys(long[] keys, int count, long[] valid) {
+        Selection positions = new RowSelection().setBitmap(valid, count);
+        if (positions.getCount() < count) {
+            CompressKernels.compressValues(keys, positions, count, keys);
+        }
+        return positions.getCount();
+    }
+
+    private void commitRuns(Grouping grouping, long[] valid) {
+        int offset = values.getKeyCount();
+        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));
         }
     }
 

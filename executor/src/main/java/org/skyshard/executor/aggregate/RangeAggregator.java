@@ -9,6 +9,7 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.PlanTypes;
@@ -59,17 +60,19 @@ public final class RangeAggregator {
                     : aggregateEachFrame(batch, rows, frames, context);
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
-        Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
-                ? accumulateAsRuns(batch, rows, frames.getFirst())
-                : accumulateByParts(batch, rows, frames);
-        for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
-            StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
-            for (int group = 0; group < count; group++) {
-                reader.seekRow(state);
-                accumulator.mergeState(group, reader);
+        try (ArrayLease lease = new ArrayLease()) {
+            Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
+                    ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
+                    : accumulateByParts(batch, rows, frames);
+            for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
+                StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
+                for (int group = 0; group < count; group++) {
+                    reader.seekRow(state);
+                    accumulator.mergeState(group, reader);
+                }
             }
+            return accumulator.computeResults(call, Indexes.getIdentity(count), count);
         }
-        return accumulator.computeResults(call, Indexes.createSequence(0, count), count);
     }
 
     private Accumulator accumulateByParts(RowBatch batch, int[] rows, List<Ranges> frames) {
@@ -89,17 +92,14 @@ public final class RangeAggregator {
         return accumulator;
     }
 
-    private Accumulator accumulateAsRuns(RowBatch batch, int[] rows, Ranges ranges) {
+    private Accumulator accumulateAsRuns(RowBatch batch, int[] rows, Ranges ranges, ArrayLease lease) {
         int count = ranges.starts().length;
-        int[] ends = new int[count];
+        int[] ends = lease.takeInts(count);
         for (int i = 0; i < count; i++) {
             ends[i] = Math.max(ranges.starts()[i], ranges.ends()[i]);
         }
-        int[] groups = Indexes.createSequence(0, count);
-        Accumulator accumulator = definition.createAccumulator(count);
-        Grouping grouping = Grouping.createFromRuns(count, ranges.starts(), ends, groups, count);
-        definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
-        return accumulator;
+        Grouping grouping = Grouping.createFromFrames(count, ranges.starts(), ends);
+        return definition.accumulateRows(batch, InputRows.createFromList(rows, count), grouping, count, lease);
     }
 
     private static long computeMeanWidth(Ranges ranges) {

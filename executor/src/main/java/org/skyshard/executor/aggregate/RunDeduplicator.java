@@ -46,7 +46,7 @@ final class RunDeduplicator {
                 lastGroups[ids[index]] = sequence;
             }
         }
-        Arrays.fill(valid, 0);
+        Arrays.fill(valid, 0, Bitmaps.getWordCount(rows.getCount()), 0);
         for (int index = 0; index < firstCount; index++) {
             Bitmaps.set(valid, positions[index]);
         }

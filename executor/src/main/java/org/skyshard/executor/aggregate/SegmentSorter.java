@@ -9,7 +9,6 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
@@ -20,7 +19,10 @@ import org.skyshard.plan.SortKey;
 /** Sorts the rows within each segment of a list, which is fastest for the short segments of light curves. */
 public final class SegmentSorter {
     /** Up to this length, ranking by comparing all pairs is faster than a radix sort. */
-    private static final int RANKED_LENGTH = 40 * RowKernels.LANES;
+    private static final int RANKED_LENGTH = 40 * ValueKernels.NARROW_LANES;
+
+    /** Up to this length, a range of equal prefixes is sorted by insertion. */
+    private static final int INSERTION_SORT_LENGTH = 6;
 
     private SegmentSorter() {}
 
@@ -40,18 +42,16 @@ public final class SegmentSorter {
             sortRanges(batch, keys, sorted, ranges);
             return sorted;
         }
-        long[] words = gatherWords(column, key, InputRows.createFromList(rows, count), lease);
+
         int[] prefixes = lease.takeInts(count);
-        boolean exact = KeyKernels.computePrefixes(words, count, prefixes);
-        int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
-        // A NULL has the word of an extreme BIGINT, so their ties need the full comparison.
         boolean tiesAreFinal =
-                exact && keys.size() == 1 && !(column instanceof LongColumn longs && longs.nulls() != null);
+                computePrefixes(column, key, InputRows.createFromList(rows, count), prefixes) && keys.size() == 1;
+        int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
         IntArrayList unfinished = new IntArrayList();
         for (int segment = 0; segment < segments.count(); segment++) {
             int start = segments.offsets()[segment];
             int end = segments.offsets()[segment + 1];
-            if (KeyKernels.isIncreasing(words, start, end)) {
+            if (PrefixKernels.isIncreasing(prefixes, start, end)) {
                 continue;
             }
             if (end - start > RANKED_LENGTH) {
@@ -59,7 +59,7 @@ public final class SegmentSorter {
                 unfinished.add(end);
                 continue;
             }
-            RowKernels.rankPrefixes(prefixes, start, end, ranks);
+            PrefixKernels.rankPrefixes(prefixes, start, end, ranks);
             if (!moveDistinctRows(rows, start, end, ranks, sorted)) {
                 moveTiedRows(rows, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
             }
@@ -68,12 +68,20 @@ public final class SegmentSorter {
         return sorted;
     }
 
-    private static long[] gatherWords(ColumnVector column, SortKey key, InputRows rows, ArrayLease lease) {
-        long[] valid = rows.createValidBitmap();
-        long[] words = OrderedKeys.gatherKeys(column, rows, valid, lease);
-        long nullWord = key.getNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-        KeyKernels.maskKeys(words, rows.getCount(), valid, key.getDescending() ? -1 : 0, nullWord, words);
-        return words;
+    /** Returns true if only equal values have equal prefixes. */
+    private static boolean computePrefixes(ColumnVector column, SortKey key, InputRows rows, int[] prefixes) {
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] valid = rows.createValidBitmap(lease);
+            long[] keys = OrderedKeys.gatherKeys(column, rows, valid, lease);
+            return PrefixKernels.computePrefixes(
+                    keys,
+                    0,
+                    rows.getCount(),
+                    valid,
+                    key.getDescending() ? -1 : 0,
+                    key.getNullsFirst() ? 0 : Integer.MAX_VALUE,
+                    prefixes);
+        }
     }
 
     /** Moves each row to its rank, and returns false if there are ties, which lower the sum of the ranks. */
@@ -86,35 +94,74 @@ public final class SegmentSorter {
         return rankDeficit == 0;
     }
 
+    /** Moves the rows that share a rank, of which all but the last were overwritten, and lists their ranges. */
     private static void moveTiedRows(
             int[] rows, int start, int end, int[] ranks, int[] sorted, @Nullable IntArrayList ties) {
-        int[] tieSizes = new int[end - start];
-        for (int i = 0; i < end - start; i++) {
+        int length = end - start;
+        for (int i = 0; i < length; i++) {
             int rank = ranks[i];
-            sorted[start + rank + tieSizes[rank]++] = rows[start + i];
-        }
-        for (int rank = 0; ties != null && rank < tieSizes.length; rank++) {
-            if (tieSizes[rank] > 1) {
-                ties.add(start + rank);
-                ties.add(start + rank + tieSizes[rank]);
+            if (rank >= 0 && sorted[start + rank] != rows[start + i]) {
+                int tieEnd = start + rank;
+                for (int block = i; block < length; block += Long.SIZE) {
+                    for (long bits = PrefixKernels.findBetween(ranks, block, length, rank, rank);
+                            bits != 0;
+                            bits &= bits - 1) {
+                        int tied = block + Long.numberOfTrailingZeros(bits);
+                        sorted[tieEnd++] = rows[start + tied];
+                        ranks[tied] = -1;
+                    }
+                }
+                if (ties != null) {
+                    ties.add(start + rank);
+                    ties.add(tieEnd);
+                }
             }
         }
     }
 
-    /** Sorts the ranges, given as pairs of a start and an end, in one call of the general sort. */
+    private static void sortByInsertion(
+            List<SortKey> keys, List<ColumnVector> columns, int[] rows, int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            int row = rows[index];
+            int target = index;
+            for (; target > start && compareRows(keys, columns, rows[target - 1], row) > 0; target--) {
+                rows[target] = rows[target - 1];
+            }
+            rows[target] = row;
+        }
+    }
+
+    private static int compareRows(List<SortKey> keys, List<ColumnVector> columns, int leftRow, int rightRow) {
+        int order = 0;
+        for (int key = 0; order == 0 && key < keys.size(); key++) {
+            order = RowComparator.compareKey(keys.get(key), columns.get(key), leftRow, columns.get(key), rightRow);
+        }
+        return order;
+    }
+
+    /** Sorts the ranges, given as pairs of a start and an end: the long ones in one call of the general sort. */
     private static void sortRanges(RowBatch batch, List<SortKey> keys, int[] rows, IntArrayList ranges) {
         if (ranges.isEmpty()) {
             return;
         }
+        List<ColumnVector> keyColumns =
+                keys.stream().map(key -> batch.getColumn(key.getColumn())).toList();
         IntArrayList positions = new IntArrayList();
         IntArrayList rangeIndexes = new IntArrayList();
         for (int range = 0; range < ranges.size(); range += 2) {
+            if (ranges.getInt(range + 1) - ranges.getInt(range) <= INSERTION_SORT_LENGTH) {
+                sortByInsertion(keys, keyColumns, rows, ranges.getInt(range), ranges.getInt(range + 1));
+                continue;
+            }
             for (int position = ranges.getInt(range); position < ranges.getInt(range + 1); position++) {
                 positions.add(position);
                 rangeIndexes.add(range);
             }
         }
         int count = positions.size();
+        if (count == 0) {
+            return;
+        }
         int[] unsorted = Indexes.gatherElements(rows, positions.elements(), count);
         List<ColumnVector> columns = new ArrayList<>(List.of(new IntColumn(rangeIndexes.elements(), null)));
         List<SortKey> allKeys = new ArrayList<>(List.of(SortKey.getDefaultInstance()));

@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate;
 
+import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
@@ -67,11 +68,17 @@ public record Segments(int[] offsets, int count) {
 
     /** Returns the segment of each position. */
     public int[] computeSegmentIndexes() {
-        int[] indexes = new int[getPositionCount()];
+        return computeSegmentIndexes(new int[getPositionCount()]);
+    }
+
+    /** Writes the segment of each position to the start of {@code indexes}, which it returns. */
+    public int[] computeSegmentIndexes(int[] indexes) {
+        int positionCount = getPositionCount();
+        Arrays.fill(indexes, 0, positionCount, 0);
         for (int segment = 1; segment < count; segment++) {
             indexes[offsets[segment]] = 1;
         }
-        for (int i = 0, segment = 0; i < indexes.length; i++) {
+        for (int i = 0, segment = 0; i < positionCount; i++) {
             segment += indexes[i];
             indexes[i] = segment;
         }
@@ -91,9 +98,9 @@ public record Segments(int[] offsets, int count) {
             return;
         }
         try (ArrayLease lease = new ArrayLease()) {
-            long[] valid = rows.createValidBitmap();
+            long[] valid = rows.createValidBitmap(lease);
             long[] keys = OrderedKeys.gatherKeys(key, rows, valid, lease);
-            long[] positions = rows.createValidBitmap();
+            long[] positions = rows.createValidBitmap(lease);
             long previousValid = 0;
             for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
                 long changes = KeyKernels.findChanges(keys, word << 6) & valid[word];

@@ -9,6 +9,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.AggregateCall;
@@ -120,7 +121,9 @@ final class StateDefinition {
 
     /** Adds the rows that pass the calls' FILTER. */
     void addRows(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
-        accumulator.addRows(getArguments(batch), rows, grouping, applyFilter(batch, rows));
+        try (ArrayLease lease = new ArrayLease()) {
+            accumulator.addRows(getArguments(batch), rows, grouping, applyFilter(batch, rows, lease), lease);
+        }
     }
 
     List<ColumnVector> getArguments(RowBatch batch) {
@@ -128,19 +131,28 @@ final class StateDefinition {
     }
 
     /** Returns the positions that pass the calls' FILTER. */
-    long[] applyFilter(RowBatch batch, InputRows rows) {
+    long[] applyFilter(RowBatch batch, InputRows rows, ArrayLease lease) {
         return signature.filterColumn() == NO_FILTER
-                ? rows.createValidBitmap()
+                ? rows.createValidBitmap(lease)
                 : rows.gatherBits(((BooleanColumn) batch.getColumn(signature.filterColumn())).values());
+    }
+
+    /** Returns the states of the first {@code groupCount} groups over one batch, which are valid until the lease is closed. */
+    Accumulator accumulateRows(RowBatch batch, InputRows rows, Grouping grouping, int groupCount, ArrayLease lease) {
+        Accumulator accumulator = createAccumulator(groupCount);
+        accumulator.addOnlyRows(getArguments(batch), rows, grouping, applyFilter(batch, rows, lease), lease);
+        return accumulator;
     }
 
     /** Returns the result of one of the calls for each segment of {@code rows}. */
     ColumnVector aggregateSegments(AggregateCall call, RowBatch batch, int[] rows, Segments segments) {
-        int[] groups = Indexes.createSequence(0, segments.count());
-        Accumulator accumulator = createAccumulator(groups.length);
+        int[] groups = Indexes.getIdentity(segments.count());
         InputRows inputRows = InputRows.createFromList(rows, segments.getPositionCount());
-        addRows(accumulator, batch, inputRows, Grouping.createFromSegments(segments, groups));
-        return accumulator.computeResults(call, groups, groups.length);
+        try (ArrayLease lease = new ArrayLease()) {
+            return accumulateRows(
+                            batch, inputRows, Grouping.createFromSegments(segments, groups), segments.count(), lease)
+                    .computeResults(call, groups, segments.count());
+        }
     }
 
     private boolean needsProducts() {

@@ -8,6 +8,7 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -138,7 +139,7 @@ final class ValueKernels {
 
     /** Clears the positions in {@code valid} at which {@code left} is less than {@code right}, and returns them. */
     static long[] removeLess(double[] left, double[] right, int count, long[] valid) {
-        long[] removed = new long[valid.length];
+        long[] removed = new long[Bitmaps.getWordCount(count) + 1];
         for (int start = 0; start < count; start += Long.SIZE) {
             long bits = 0;
             for (int i = 0; i < Long.SIZE; i += LANES) {

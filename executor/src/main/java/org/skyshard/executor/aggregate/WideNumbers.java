@@ -2,10 +2,12 @@ package org.skyshard.executor.aggregate;
 
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_BITS;
 import static org.skyshard.executor.aggregate.ExactSums.LIMB_MASK;
+import static org.skyshard.executor.aggregate.ValueKernels.LANES;
 
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -26,7 +28,7 @@ final class WideNumbers {
     /** Normalizes {@code limbs} in place; the last of them must be zero, to receive the carry. */
     private WideNumbers(long[][] limbs, int limbExponent, int count, ArrayLease lease) {
         this.lease = lease;
-        long[] carries = lease.takeZeroLongs(count);
+        long[] carries = lease.takeZeroLongs(count + LANES);
         int start = 0;
         int end = 0;
         for (int index = 0; index < limbs.length; index++) {
@@ -40,16 +42,15 @@ final class WideNumbers {
         this.count = count;
     }
 
-    /** Returns the numbers whose row i has the limbs {@code limbs[k][groups[i]]}, of magnitude at most 2^62. */
+    /** Returns the numbers whose row i has the limbs {@code limbs[k][groups[i]]}, of magnitude at most 2^62. The groups are ascending. */
     static WideNumbers gatherLimbs(long[][] limbs, int exponent, int[] groups, int count, ArrayLease lease) {
-        long[][] gathered = takeLimbs(limbs.length + 1, count, lease);
+        long[][] gathered = new long[limbs.length + 1][];
         for (int index = 0; index < limbs.length; index++) {
-            long[] source = limbs[index];
-            long[] target = gathered[index];
-            for (int i = 0; i < count; i++) {
-                target[i] = source[groups[i]];
-            }
+            gathered[index] = lease.takeLongs(count);
+            Indexes.gatherAscending(limbs[index], groups, count, gathered[index]);
+            Arrays.fill(gathered[index], count, count + LANES, 0);
         }
+        gathered[limbs.length] = lease.takeZeroLongs(count + LANES);
         return new WideNumbers(gathered, exponent, count, lease);
     }
 
@@ -87,27 +88,25 @@ final class WideNumbers {
         return divideBy(ones, null);
     }
 
-    /** Divides row i by {@code firstDivisors[i] * secondDivisors[i]}; the quotient is undefined if that is zero. */
+    /** Divides row i by {@code firstDivisors[i] * secondDivisors[i]}; the quotient is undefined if that is zero. The divisors need padding. */
     Quotients divideBy(long[] firstDivisors, long @Nullable [] secondDivisors) {
         boolean bounded = exponent >= MINIMUM_BOUNDED_EXPONENT
                 && exponent + LIMB_BITS * digits.length <= MAXIMUM_BOUNDED_EXPONENT;
         Quotients quotients = new Quotients(count, bounded);
-        double[] values = quotients.getValues();
-        double[] divisors = lease.takeDoubles(count);
-        for (int row = 0; row < count; row++) {
-            double divisor = (double) firstDivisors[row] * (double) (secondDivisors == null ? 1 : secondDivisors[row]);
-            divisors[row] = divisor;
-        }
+        long[] unfinishedRows = InputRows.createFullBitmap(count, lease);
         if (bounded) {
+            double[] high = quotients.getValues();
             double[] low = lease.takeDoubles(count);
-            Arrays.fill(low, 0, count, 0);
+            Arrays.fill(low, 0, count + LANES, 0);
             for (int index = digits.length - 1; index >= 0; index--) {
-                DigitKernels.appendDigit(digits[index], values, low, count);
+                DigitKernels.appendDigit(digits[index], high, low, count);
             }
-            DigitKernels.divideRounded(values, low, divisors, Math.scalb(1.0, exponent), count);
+            DigitKernels.divideRounded(
+                    high, low, firstDivisors, secondDivisors, Math.scalb(1.0, exponent), count, unfinishedRows);
         }
-        for (int row = 0; row < count; row++) {
-            if (!bounded || values[row] == Double.POSITIVE_INFINITY || divisors[row] >= 0x1p53) {
+        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
+            for (long bits = unfinishedRows[word]; bits != 0; bits &= bits - 1) {
+                int row = (word << 6) + Long.numberOfTrailingZeros(bits);
                 divideExactly(row, firstDivisors[row], secondDivisors == null ? 1 : secondDivisors[row], quotients);
             }
         }
@@ -193,7 +192,7 @@ final class WideNumbers {
     private static long[][] takeLimbs(int limbCount, int count, ArrayLease lease) {
         long[][] limbs = new long[limbCount][];
         for (int index = 0; index < limbCount; index++) {
-            limbs[index] = lease.takeZeroLongs(count);
+            limbs[index] = lease.takeZeroLongs(count + LANES);
         }
         return limbs;
     }

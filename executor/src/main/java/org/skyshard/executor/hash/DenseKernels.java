@@ -1,6 +1,5 @@
 package org.skyshard.executor.hash;
 
-import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -18,9 +17,6 @@ final class DenseKernels {
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-    private static final int[] DEINTERLEAVING_INDEXES = IntStream.range(0, INTS.length())
-            .map(lane -> 2 * (lane % LONGS.length()) + lane / LONGS.length())
-            .toArray();
 
     /** Exceeds the size of every dimension. */
     private static final long OFFSET_MASK = (1 << 30) - 1;
@@ -136,12 +132,8 @@ final class DenseKernels {
 
     /** Adds the terms of two vectors of offsets from the minimum, which are below 2^31, or -1 for NULL. */
     private static void addOffsets(LongVector first, LongVector second, Dimension dimension, int[] cells, int index) {
-        IntVector interleaved = first.and(0xFFFFFFFFL)
-                .or(second.lanewise(VectorOperators.LSHL, Integer.SIZE))
-                .reinterpretAsInts();
-        IntVector steps = IntVector.fromArray(INTS, DEINTERLEAVING_INDEXES, 0)
-                .selectFrom(interleaved)
-                .add(1);
+
+        IntVector steps = LanePacking.packLowWords(first, second).add(1);
         steps.mul(dimension.stride())
                 .blend(OUT_OF_RANGE, steps.compare(VectorOperators.GT, dimension.size()))
                 .add(IntVector.fromArray(INTS, cells, index))

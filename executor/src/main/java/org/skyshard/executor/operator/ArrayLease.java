@@ -20,7 +20,7 @@ import org.skyshard.common.vector.Vectors;
  * thus use the same few arrays, which stay in the cache, and no operator retains memory in proportion to a batch.
  *
  * <p>Contents are arbitrary. An array has at least {@link #PADDING} elements beyond the requested count, so that vector
- * loops need no scalar tail. The thread that creates a lease must close it.
+ * loops need no scalar tail. Only the thread that creates a lease may use or close it. The arrays of a lease that is never closed are left to the garbage collector.
  */
 public final class ArrayLease implements AutoCloseable {
     public static final int PADDING = 64;
@@ -50,10 +50,10 @@ public final class ArrayLease implements AutoCloseable {
         return takeArray(pools.doubles, count, double[]::new);
     }
 
-    /** Returns an array whose first {@code count + PADDING} elements are zero. */
+    /** Returns an array whose first {@code count} elements are zero. */
     public long[] takeZeroLongs(int count) {
         long[] array = takeLongs(count);
-        Arrays.fill(array, 0, count + PADDING, 0);
+        Arrays.fill(array, 0, count, 0);
         return array;
     }
 

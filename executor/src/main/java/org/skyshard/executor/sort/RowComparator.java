@@ -57,7 +57,7 @@ public final class RowComparator {
         return low;
     }
 
-    static int compareKey(SortKey key, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    public static int compareKey(SortKey key, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
         boolean leftIsNull = left.isNull(leftRow);
         boolean rightIsNull = right.isNull(rightRow);
         if (leftIsNull || rightIsNull) {

@@ -32,6 +32,6 @@ final class ClusterSorter {
     private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions, ArrayLease lease) {
         int[] sorted =
                 orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions, lease);
-        return new OrderedRows(batch, orderKeys, sorted, partitions, null);
+        return new OrderedRows(batch, orderKeys, sorted, partitions, null, lease);
     }
 }

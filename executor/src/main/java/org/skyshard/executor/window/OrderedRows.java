@@ -9,6 +9,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.SortKey;
 
@@ -21,6 +22,7 @@ final class OrderedRows {
     private final List<SortKey> orderKeys;
     private final int[] rows;
     private final Segments partitions;
+    private final ArrayLease lease;
     private final @Nullable PartitionExcerpt excerpt;
     private @Nullable Segments peerGroups;
 
@@ -30,6 +32,18 @@ final class OrderedRows {
             int[] rows,
             Segments partitions,
             @Nullable PartitionExcerpt excerpt) {
+        this(batch, orderKeys, rows, partitions, excerpt, new ArrayLease());
+    }
+
+    /** Results take their arrays from the lease. */
+    OrderedRows(
+            RowBatch batch,
+            List<SortKey> orderKeys,
+            int[] rows,
+            Segments partitions,
+            @Nullable PartitionExcerpt excerpt,
+            ArrayLease lease) {
+        this.lease = lease;
         this.excerpt = excerpt;
         this.batch = batch;
         this.orderKeys = orderKeys;
@@ -39,6 +53,10 @@ final class OrderedRows {
 
     RowBatch getBatch() {
         return batch;
+    }
+
+    ArrayLease getLease() {
+        return lease;
     }
 
     List<SortKey> getOrderKeys() {
@@ -78,20 +96,20 @@ final class OrderedRows {
 
     /** Converts a column that is indexed by position to one that is indexed by batch row. */
     ColumnVector scatterValues(ColumnVector values) {
-        return scatterValues(values, Indexes.createSequence(0, getCount()));
+        return scatterValues(values, Indexes.getIdentity(getCount()));
     }
 
     /** Returns a column whose row {@code getRows()[i]} is {@code source[sourceRows[i]]}; source row -1 gives NULL. */
     ColumnVector scatterValues(ColumnVector source, int[] sourceRows) {
         if (source instanceof DoubleColumn(double[] values)) {
-            double[] output = new double[batch.getRowCount()];
+            double[] output = lease.takeDoubles(batch.getRowCount());
             for (int i = 0; i < getCount(); i++) {
                 output[rows[i]] = sourceRows[i] < 0 ? Double.NaN : values[sourceRows[i]];
             }
             return new DoubleColumn(output);
         }
         if (source instanceof FloatColumn(float[] values)) {
-            float[] output = new float[batch.getRowCount()];
+            float[] output = lease.takeFloats(batch.getRowCount());
             for (int i = 0; i < getCount(); i++) {
                 output[rows[i]] = sourceRows[i] < 0 ? Float.NaN : values[sourceRows[i]];
             }

@@ -12,7 +12,7 @@ final class RankFunctions {
 
     /** Evaluates ROW_NUMBER or NTILE, and returns a column indexed by batch row. */
     static ColumnVector computeNumbers(WindowCall call, OrderedRows ordered) {
-        long[] results = new long[ordered.getBatch().getRowCount()];
+        long[] results = ordered.getLease().takeLongs(ordered.getBatch().getRowCount());
         int[] rows = ordered.getRows();
         int[] offsets = ordered.getPartitions().offsets();
         boolean tiled = call.getKind() == WindowCall.Kind.NTILE;

@@ -130,10 +130,10 @@ final class ValueFunctions {
     /** The common case: shifts all rows at once, and then replaces those that crossed a partition boundary by NULL. */
     private ColumnVector shiftRows(int shift) {
         int[] rows = ordered.getRows();
-        int[] sourceRows = new int[ordered.getCount()];
-        if (Math.abs(shift) < sourceRows.length) {
-            System.arraycopy(
-                    rows, Math.max(0, shift), sourceRows, Math.max(0, -shift), sourceRows.length - Math.abs(shift));
+        int count = ordered.getCount();
+        int[] sourceRows = ordered.getLease().takeInts(count);
+        if (Math.abs(shift) < count) {
+            System.arraycopy(rows, Math.max(0, shift), sourceRows, Math.max(0, -shift), count - Math.abs(shift));
         }
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {

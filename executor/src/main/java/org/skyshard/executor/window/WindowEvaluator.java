@@ -63,7 +63,7 @@ final class WindowEvaluator {
             Segments partitions = ordered.getPartitions();
             return ordered.scatterValues(
                     aggregator.aggregateSegments(ordered.getBatch(), ordered.getRows(), partitions),
-                    partitions.computeSegmentIndexes());
+                    partitions.computeSegmentIndexes(ordered.getLease().takeInts(ordered.getCount())));
         }
         List<Ranges> frames = Frames.computeFrames(call, ordered);
         return ordered.scatterValues(
