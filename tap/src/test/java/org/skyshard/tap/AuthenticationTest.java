@@ -145,6 +145,23 @@ class AuthenticationTest extends ServerFixture {
     }
 
     @Test
+    void followsKeyRotationAndRejectsUnknownKeys() throws Exception {
+        ECKey oldKey = new ECKeyGenerator(Curve.P_256).keyID("old").generate();
+        ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("new").generate();
+        Path keySet = Files.writeString(directory.resolve("keys.json"), new JWKSet(oldKey).toString());
+        startServer("oidc: {issuer: provider, audience: skyshard, jwks_url: '" + keySet.toUri() + "'}");
+        TapClient rotated = createClient(signToken(newKey, Map.of()));
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> rotated.fetchRows("one"));
+        }
+        Files.writeString(keySet, new JWKSet(newKey).toString());
+        await().ignoreExceptions().until(() -> rotated.fetchRows("one").size() == 1);
+        assertFailure(
+                ErrorCode.UNAUTHENTICATED,
+                () -> createClient(signToken(oldKey, Map.of())).fetchRows("one"));
+    }
+
+    @Test
     void enforcesQuotasForEachUser() throws Exception {
         startServer(USERS
                 + "quota: {max_sync_queries: 1, max_active_jobs: 1}\nuser_quotas: {second: {max_stored_rows: 1}}");

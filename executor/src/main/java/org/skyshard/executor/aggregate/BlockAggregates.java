@@ -29,11 +29,11 @@ public final class BlockAggregates {
 
     public void addBlock(Batch block) {
         if (blockCount == 0) {
-            addRows(block, 0);
+            addRows(definition, accumulator, block, 0);
             return;
         }
-        addRows(block, addedCount + 1);
-        addRows(block, blockCount + 1 + addedCount);
+        addRows(definition, accumulator, block, addedCount + 1);
+        addRows(definition, accumulator, block, blockCount + 1 + addedCount);
         if (++addedCount == blockCount) {
             accumulator.combineGroups(
                     Indexes.createSequence(1, blockCount), Indexes.createSequence(0, blockCount), blockCount);
@@ -64,7 +64,7 @@ public final class BlockAggregates {
         return accumulator.getRetainedBytes();
     }
 
-    private void addRows(Batch block, int group) {
+    static void addRows(StateDefinition definition, Accumulator accumulator, Batch block, int group) {
         RowBatch batch = new PlainRowBatch(block);
         Grouping grouping = Grouping.createFromSegments(Segments.createSingle(block.rowCount()), new int[] {group});
         definition.addRows(accumulator, batch, InputRows.createForRuns(batch), grouping);

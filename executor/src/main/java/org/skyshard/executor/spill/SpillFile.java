@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -79,12 +80,20 @@ public final class SpillFile implements AutoCloseable {
 
     /** Returns the batches in the order of appending. The caller closes the source. */
     public BatchSource openReader() {
+        return openReader(0);
+    }
+
+    /** Starts at the batch that was appended when {@link #getByteCount} was {@code offset}. */
+    public BatchSource openReader(long offset) {
         finishWriting();
         if (path == null) {
             return () -> null;
         }
         try {
-            return new RecordReader(new DataInputStream(Files.newInputStream(path)));
+            return new RecordReader(
+                    new DataInputStream(
+                            Channels.newInputStream(Files.newByteChannel(path).position(offset))),
+                    offset);
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "open", failure);
         }
@@ -124,8 +133,9 @@ public final class SpillFile implements AutoCloseable {
         private final DataInputStream input;
         private long position;
 
-        RecordReader(DataInputStream input) {
+        RecordReader(DataInputStream input, long position) {
             this.input = input;
+            this.position = position;
         }
 
         @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
 import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Ranges;
 import org.skyshard.executor.aggregate.Segments;
@@ -29,15 +30,23 @@ final class Frames {
     static List<Ranges> computeFrames(WindowCall call, OrderedRows ordered) {
         int[] starts = computeBounds(call.getFrameUnit(), call.getStart(), 0, ordered);
         int[] ends = computeBounds(call.getFrameUnit(), call.getEnd(), 1, ordered);
-        WindowCall.Exclusion exclusion = call.getExclusion();
+        return applyExclusion(
+                call.getExclusion(), new Ranges(starts, ends), 0, side -> expandBounds(ordered.getPeerGroups(), side));
+    }
+
+    /** The frames belong to the rows from {@code firstPosition} on, whose peers' start (side 0) or end {@code peerBounds} gives. */
+    static List<Ranges> applyExclusion(
+            WindowCall.Exclusion exclusion, Ranges frames, int firstPosition, IntFunction<int[]> peerBounds) {
         if (exclusion == WindowCall.Exclusion.EXCLUDE_NO_OTHERS) {
-            return List.of(new Ranges(starts, ends));
+            return List.of(frames);
         }
-        int[] rowStarts = Indexes.createSequence(0, ordered.getCount());
-        int[] rowEnds = Indexes.createSequence(1, ordered.getCount());
+        int[] starts = frames.starts();
+        int[] ends = frames.ends();
+        int[] rowStarts = Indexes.createSequence(firstPosition, starts.length);
+        int[] rowEnds = Indexes.createSequence(firstPosition + 1, starts.length);
         boolean onlyRow = exclusion == WindowCall.Exclusion.EXCLUDE_CURRENT_ROW;
-        int[] excludedStarts = onlyRow ? rowStarts : expandBounds(ordered.getPeerGroups(), 0);
-        int[] excludedEnds = onlyRow ? rowEnds : expandBounds(ordered.getPeerGroups(), 1);
+        int[] excludedStarts = onlyRow ? rowStarts : peerBounds.apply(0);
+        int[] excludedEnds = onlyRow ? rowEnds : peerBounds.apply(1);
         Ranges before = new Ranges(starts, combineBounds(ends, excludedStarts, Math::min));
         Ranges after = new Ranges(combineBounds(starts, excludedEnds, Math::max), ends);
         if (exclusion != WindowCall.Exclusion.EXCLUDE_TIES) {
@@ -77,13 +86,7 @@ final class Frames {
         if (unit == WindowCall.FrameUnit.RANGE && kind != WindowCall.Bound.Kind.CURRENT_ROW) {
             return RangeBounds.computeBounds(bound, side, ordered);
         }
-        long distance = Math.min(bound.getOffset().getLongValue(), Integer.MAX_VALUE);
-        long shift = side
-                + switch (kind) {
-                    case PRECEDING -> -distance;
-                    case FOLLOWING -> distance;
-                    default -> 0;
-                };
+        long shift = getShift(bound, side);
         Segments peers = unit == WindowCall.FrameUnit.ROWS ? null : ordered.getPeerGroups();
         int[] peerIndexes = peers == null ? null : peers.computeSegmentIndexes();
         int[] offsets = ordered.getPartitions().offsets();
@@ -104,6 +107,17 @@ final class Frames {
             }
         }
         return bounds;
+    }
+
+    /** Returns the number of rows or peer groups from the start of the current one to the bound. */
+    static long getShift(WindowCall.Bound bound, int side) {
+        long distance = Math.min(bound.getOffset().getLongValue(), Integer.MAX_VALUE);
+        return side
+                + switch (bound.getKind()) {
+                    case PRECEDING -> -distance;
+                    case FOLLOWING -> distance;
+                    default -> 0;
+                };
     }
 
     /** Returns the start (side 0) or the end (side 1) of each position's segment. */

@@ -2,13 +2,11 @@ package org.skyshard.executor.window;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
-import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.aggregate.Indexes;
@@ -19,7 +17,6 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.executor.spill.MemoryReservation;
-import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.WindowCall;
@@ -27,7 +24,8 @@ import org.skyshard.plan.WindowCall;
 /**
  * A window partition that does not fit memory, stored as blocks in a spill file. A first pass summarizes the blocks for
  * unbounded frames and for LAG and LEAD. The second slides an excerpt over them that is just large enough for the
- * bounded ends of the frames, and evaluates each excerpt like a partition in memory.
+ * bounded ends of the frames, and evaluates each excerpt like a partition in memory. If that excerpt or the summaries
+ * outgrow the memory, the calls continue as {@link SpilledCall}s, which are slower.
  */
 final class LargePartition implements AutoCloseable {
     private static final int MINIMUM_READ_BLOCK_COUNT = 3;
@@ -37,9 +35,12 @@ final class LargePartition implements AutoCloseable {
     private final ExecutionContext context;
     private final WindowEvaluator evaluator;
     private final int blockRowCount;
-    private final SpillFile file;
+    private final PartitionBlocks blocks;
     private final MemoryReservation memory;
     private final List<CallSummary> summaries = new ArrayList<>();
+    /** Empty until the memory is exceeded, and then one element for each call. */
+    private final List<@Nullable SpilledCall> spilledCalls = new ArrayList<>();
+
     private BatchBuilder buffer;
 
     LargePartition(PlanNode node, ExecutionContext context, WindowEvaluator evaluator, int blockRowCount) {
@@ -48,7 +49,7 @@ final class LargePartition implements AutoCloseable {
         this.evaluator = evaluator;
         this.blockRowCount = blockRowCount;
         types = PlanTypes.getOutputTypes(node.getInputs(0));
-        file = new SpillFile(context);
+        blocks = new PartitionBlocks(types, blockRowCount, context);
         memory = new MemoryReservation(context.getMemory());
         buffer = new BatchBuilder(types);
     }
@@ -59,42 +60,40 @@ final class LargePartition implements AutoCloseable {
             count = Math.min(end - row, blockRowCount - buffer.getRowCount());
             buffer.appendRange(batch, row, count);
             if (buffer.getRowCount() == blockRowCount) {
-                file.append(buffer.build());
+                blocks.appendBlock(buffer.build());
             }
         }
     }
 
     void emitRows(Operator downstream) {
-        file.append(buffer.build());
-        int blockCount = Math.toIntExact(Math.ceilDiv(file.getRowCount(), blockRowCount));
+        blocks.appendBlock(buffer.build());
+        int blockCount = blocks.getBlockCount();
         summarizeBlocks(blockCount);
-        PartitionExcerpt location = new PartitionExcerpt(0, file.getRowCount(), 0, 0);
+        PartitionExcerpt location = new PartitionExcerpt(0, blocks.getRowCount(), 0, 0);
         int firstBlock = 0;
         int emittedBlock = 0;
         int endBlock = 0;
-        try (BatchSource source = file.openReader()) {
-            while (emittedBlock < blockCount && !downstream.isSatisfied()) {
-                // Doubling the excerpt bounds the work that is repeated for the retained blocks.
-                int target = Math.min(blockCount, endBlock + Math.max(MINIMUM_READ_BLOCK_COUNT, endBlock - firstBlock));
-                for (; endBlock < target; endBlock++) {
-                    buffer.append(Objects.requireNonNull(source.readBatch()));
-                }
-                reserveMemory();
-                OrderedRows excerpt = createExcerpt(location);
-                List<int[]> bounds = new ArrayList<>();
-                summaries.forEach(summary -> bounds.addAll(summary.computeRequiredBounds(excerpt)));
-                int start = (emittedBlock - firstBlock) * blockRowCount;
-                int end = endBlock == blockCount ? excerpt.getCount() : findCompleteEnd(bounds, start);
-                if (end > start) {
-                    emitExcerpt(excerpt, start, end, firstBlock, endBlock, downstream);
-                }
-                emittedBlock += Math.ceilDiv(end - start, blockRowCount);
-                if (endBlock < blockCount) {
-                    int droppedBlockCount = findFirstRequired(bounds, end) / blockRowCount;
-                    location = location.skipRows(droppedBlockCount * blockRowCount, excerpt.getPeerGroups());
-                    dropRows(droppedBlockCount * blockRowCount);
-                    firstBlock += droppedBlockCount;
-                }
+        while (emittedBlock < blockCount && !downstream.isSatisfied()) {
+            // Doubling the excerpt bounds the work that is repeated for the retained blocks.
+            int target = Math.min(blockCount, endBlock + Math.max(MINIMUM_READ_BLOCK_COUNT, endBlock - firstBlock));
+            for (; endBlock < target; endBlock++) {
+                buffer.append(blocks.getBlock(endBlock));
+            }
+            reserveMemory();
+            OrderedRows excerpt = createExcerpt(location);
+            List<int[]> bounds = new ArrayList<>();
+            summaries.forEach(summary -> bounds.addAll(summary.computeRequiredBounds(excerpt)));
+            int start = (emittedBlock - firstBlock) * blockRowCount;
+            int end = endBlock == blockCount ? excerpt.getCount() : findCompleteEnd(bounds, start);
+            if (end > start) {
+                emitExcerpt(excerpt, start, end, firstBlock, endBlock, downstream);
+            }
+            emittedBlock += Math.ceilDiv(end - start, blockRowCount);
+            if (endBlock < blockCount) {
+                int droppedBlockCount = findFirstRequired(bounds, end) / blockRowCount;
+                location = location.skipRows(droppedBlockCount * blockRowCount, excerpt.getPeerGroups());
+                dropRows(droppedBlockCount * blockRowCount);
+                firstBlock += droppedBlockCount;
             }
         }
     }
@@ -102,7 +101,7 @@ final class LargePartition implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
-        file.close();
+        blocks.close();
     }
 
     private void summarizeBlocks(int blockCount) {
@@ -112,13 +111,11 @@ final class LargePartition implements AutoCloseable {
         if (summaries.stream().noneMatch(CallSummary::readsBlocks)) {
             return;
         }
-        try (BatchSource source = file.openReader()) {
-            for (Batch block = source.readBatch(); block != null; block = source.readBatch()) {
-                for (CallSummary summary : summaries) {
-                    summary.addBlock(block);
-                }
-                reserveMemory();
+        for (int block = 0; block < blockCount && !summaries.isEmpty(); block++) {
+            for (CallSummary summary : summaries) {
+                summary.addBlock(blocks.getBlock(block));
             }
+            reserveMemory();
         }
     }
 
@@ -132,12 +129,33 @@ final class LargePartition implements AutoCloseable {
     private void emitExcerpt(
             OrderedRows excerpt, int start, int end, int firstBlock, int endBlock, Operator downstream) {
         RowBatch output = new WindowBatch(excerpt.getBatch(), node, call -> {
-            ColumnVector results = summaries.get(call).evaluateCall(excerpt, firstBlock, endBlock, context);
+            ColumnVector results = spilledCalls.isEmpty()
+                    ? summaries.get(call).evaluateCall(excerpt, firstBlock, endBlock, context)
+                    : evaluateSpilledCall(call, firstBlock, start, end);
             return results == null ? evaluator.evaluateCall(call, excerpt) : results;
         });
         int[] rows = Indexes.createSequence(start, end - start);
         downstream.consume(
                 new SubsetRowBatch(output, new RowSelection().setRows(rows, rows.length, excerpt.getCount())));
+    }
+
+    /** Returns results for the rows [start, end) of the excerpt, and NULL for the others; null if the call needs no frame. */
+    private @Nullable ColumnVector evaluateSpilledCall(int call, int firstBlock, int start, int end) {
+        SpilledCall spilled = spilledCalls.get(call);
+        if (spilled == null) {
+            return null;
+        }
+        ColumnBuilder results =
+                ColumnBuilder.create(PlanTypes.getOutputTypes(node).get(types.size() + call));
+        while (results.getRowCount() < buffer.getRowCount()) {
+            int row = results.getRowCount();
+            if (row >= start && row < end) {
+                spilled.evaluateBlock(firstBlock + row / blockRowCount, results);
+            } else {
+                results.appendObject(null);
+            }
+        }
+        return results.build();
     }
 
     /** Returns the end of the blocks, from {@code start} on, that depend on no later row. The last never counts. */
@@ -167,15 +185,24 @@ final class LargePartition implements AutoCloseable {
     private void reserveMemory() {
         long bytes = buffer.getRetainedBytes()
                 + buffer.getRowCount() * evaluator.getWorkingBytesPerRow()
-                + summaries.stream().mapToLong(CallSummary::getRetainedBytes).sum();
+                + summaries.stream().mapToLong(CallSummary::getRetainedBytes).sum()
+                + spilledCalls.stream()
+                        .mapToLong(call -> call == null ? 0 : call.getRetainedBytes())
+                        .sum();
         long limitBytes = context.getMemory().getLimitBytes();
-        if (bytes > limitBytes
+        if (spilledCalls.isEmpty()
+                && bytes > limitBytes
                 && (buffer.getRowCount() == 0 || buffer.getRowCount() > 4 * MINIMUM_READ_BLOCK_COUNT * blockRowCount)) {
-            throw new SkyshardException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "one frame in a window partition of " + file.getRowCount()
-                            + " rows exceeds the query memory limit of " + limitBytes + " bytes");
+            switchToSpilledCalls();
         }
         memory.forceResize(bytes);
+    }
+
+    private void switchToSpilledCalls() {
+        summaries.clear();
+        SpilledFrames frames = new SpilledFrames(blocks, node.getWindow().getOrderKeysList());
+        node.getWindow()
+                .getCallsList()
+                .forEach(call -> spilledCalls.add(SpilledCall.create(call, blocks, frames, context)));
     }
 }

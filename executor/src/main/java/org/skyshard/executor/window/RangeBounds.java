@@ -22,11 +22,8 @@ final class RangeBounds {
      */
     static int[] computeBounds(WindowCall.Bound bound, int side, OrderedRows ordered) {
         SortKey key = ordered.getOrderKeys().getFirst();
-        ColumnVector column = ordered.getBatch().getColumn(key.getColumn());
-        boolean subtracted = (bound.getKind() == WindowCall.Bound.Kind.PRECEDING) != key.getDescending();
-        IntBinaryOperator comparator = createComparator(column, bound.getOffset(), subtracted);
-        int direction = key.getDescending() ? -1 : 1;
-        int nullOrder = key.getNullsFirst() ? -1 : 1;
+        IntBinaryOperator comparator =
+                createRowComparator(bound, key, ordered.getBatch().getColumn(key.getColumn()));
         int[] rows = ordered.getRows();
         int[] offsets = ordered.getPartitions().offsets();
         int[] bounds = new int[ordered.getCount()];
@@ -34,20 +31,24 @@ final class RangeBounds {
             int position = offsets[partition];
             int end = offsets[partition + 1];
             for (int i = position; i < end; i++) {
-                boolean currentIsNull = column.isNull(rows[i]);
-                for (; position < end; position++) {
-                    boolean otherIsNull = column.isNull(rows[position]);
-                    int order = currentIsNull || otherIsNull
-                            ? Integer.signum(Boolean.compare(otherIsNull, currentIsNull)) * nullOrder
-                            : comparator.applyAsInt(rows[position], rows[i]) * direction;
-                    if (order >= side) {
-                        break;
-                    }
+                while (position < end && comparator.applyAsInt(rows[position], rows[i]) < side) {
+                    position++;
                 }
                 bounds[i] = position;
             }
         }
         return bounds;
+    }
+
+    /** Returns a function that compares its first row with the bound of its second row, in window order. */
+    static IntBinaryOperator createRowComparator(WindowCall.Bound bound, SortKey key, ColumnVector column) {
+        boolean subtracted = (bound.getKind() == WindowCall.Bound.Kind.PRECEDING) != key.getDescending();
+        IntBinaryOperator comparator = createComparator(column, bound.getOffset(), subtracted);
+        int direction = key.getDescending() ? -1 : 1;
+        int nullOrder = key.getNullsFirst() ? -1 : 1;
+        return (other, current) -> column.isNull(other) || column.isNull(current)
+                ? Integer.signum(Boolean.compare(column.isNull(other), column.isNull(current))) * nullOrder
+                : comparator.applyAsInt(other, current) * direction;
     }
 
     /** Returns a function that compares its first row's value with its second row's value plus or minus the offset. */

@@ -17,9 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.aggregate.OperatorHarness;
 import org.skyshard.executor.aggregate.RandomRows;
+import org.skyshard.executor.aggregate.RangeAggregator;
 import org.skyshard.executor.aggregate.ReferenceAggregates;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Literal;
@@ -114,6 +116,39 @@ class WindowOperatorsTest {
         assertClusteredOutput(unlimited, window, rows, expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void givesIdenticalResultsForFramesThatExceedTheMemory(int seed) {
+        Random random = new Random(seed);
+        List<List<Object>> rows = createRows(random, 18_000);
+        int orderColumn = seed % 2 == 0 ? RandomRows.SMALL_INTEGER : UNIQUE_COLUMN;
+        Window.Builder window = Window.newBuilder()
+                .addOrderKeys(SortKey.newBuilder().setColumn(orderColumn).setDescending(seed >= 2));
+        // An offset that varies by row needs the whole partition.
+        window.addCallsBuilder()
+                .setKind(WindowCall.Kind.LAG)
+                .addAllArgumentColumns(List.of(UNIQUE_COLUMN, UNIQUE_COLUMN, TYPES.indexOf(DataType.BIGINT)));
+        while (window.getCallsCount() < 25) {
+            WindowCall.Builder call = createCall(random, List.of(orderColumn)).toBuilder();
+            boolean countsRows = orderColumn == UNIQUE_COLUMN || call.getFrameUnit() == WindowCall.FrameUnit.ROWS;
+            for (WindowCall.Bound.Builder bound : List.of(call.getStartBuilder(), call.getEndBuilder())) {
+                if (countsRows && bound.getOffset().hasLongValue() && random.nextBoolean()) {
+                    bound.getOffsetBuilder().setLongValue(random.nextInt(9000));
+                }
+            }
+            boolean hasFewFrames = !countsRows && call.getExclusionValue() % 2 == 0;
+            if (hasFewFrames || new RangeAggregator(call.getAggregate()).isCombinable()) {
+                window.addCalls(call);
+            }
+        }
+
+        List<List<Object>> expected =
+                runWindow(new OperatorHarness(spillDirectory, 1L << 30, random), window.build(), rows, -1);
+
+        assertThat(runWindow(new OperatorHarness(spillDirectory, 2 << 20, random), window.build(), rows, -1))
+                .isEqualTo(expected);
+    }
+
     @Test
     void shiftsValuesAcrossBlocksThatAreNotInMemory() {
         Random random = new Random(2);
@@ -140,7 +175,7 @@ class WindowOperatorsTest {
     }
 
     @Test
-    void spillsLargePartitionAndNamesTheLimitThatOneFrameExceeds() {
+    void spillsLargePartitionAndNamesTheLimitOfQuadraticFrames() {
         Random random = new Random(1);
         List<List<Object>> rows = createRows(random, 30_000);
         OperatorHarness harness = new OperatorHarness(spillDirectory, 2 << 20, random);

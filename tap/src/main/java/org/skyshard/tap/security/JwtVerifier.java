@@ -1,10 +1,12 @@
 package org.skyshard.tap.security;
 
+import com.google.common.collect.Comparators;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -15,6 +17,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.net.MalformedURLException;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +34,15 @@ final class JwtVerifier {
     private static final int FETCH_TIMEOUT_MILLIS = 5000;
     private static final int MAX_KEY_SET_BYTES = 1 << 20;
 
+    /** How long keys, and the verification of a token, are trusted without asking the provider whether it removed a key. */
+    private static final Duration KEY_LIFETIME = Duration.ofMinutes(1);
+
+    /** An unknown key ID causes a fetch, which anyone can provoke. */
+    private static final Duration MINIMUM_FETCH_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration OUTAGE_TOLERANCE = Duration.ofHours(1);
+
+    /** {@code expirationTime} is when the credentials must be verified again. */
     record Identity(User user, Instant expirationTime) {}
 
     private final OidcSettings settings;
@@ -49,7 +61,9 @@ final class JwtVerifier {
                                     settings.jwksUrl().toURL(),
                                     new DefaultResourceRetriever(
                                             FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
-                            .outageTolerant(true)
+                            .cache(KEY_LIFETIME.toMillis(), 2L * FETCH_TIMEOUT_MILLIS)
+                            .rateLimited(MINIMUM_FETCH_INTERVAL.toMillis())
+                            .outageTolerant(OUTAGE_TOLERANCE.toMillis())
                             .build()));
         } catch (MalformedURLException e) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "invalid jwks_url " + settings.jwksUrl(), e);
@@ -75,7 +89,14 @@ final class JwtVerifier {
                     && groups.contains(settings.operatorGroup());
             return new Identity(
                     new User(NAME_PREFIX + name, operator),
-                    claims.getExpirationTime().toInstant());
+                    Comparators.min(
+                            claims.getExpirationTime().toInstant(),
+                            Instant.now().plus(KEY_LIFETIME)));
+        } catch (RateLimitReachedException e) {
+            throw new SkyshardException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "invalid bearer token: its key was not among the identity provider's keys a moment ago",
+                    e);
         } catch (KeySourceException e) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE, "cannot load the identity provider's keys: " + e.getMessage(), e);

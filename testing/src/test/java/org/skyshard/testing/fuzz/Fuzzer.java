@@ -29,7 +29,7 @@ final class Fuzzer {
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
     private static final int MAXIMUM_ROW_COUNT = 100_000;
     private static final Pattern FRAME_LIMIT =
-            Pattern.compile("one frame in a window partition .* memory limit of \\d{1,6} bytes");
+            Pattern.compile("DISTINCT window function exceed the query memory limit of \\d{1,6} bytes");
     private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
 
     enum Outcome {
@@ -41,7 +41,7 @@ final class Fuzzer {
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
         SKIPPED,
 
-        /** The documented limit that a window frame must fit in memory, in a round that allows about 100 kB. */
+        /** The documented limit on many wide frames of a percentile or DISTINCT window function, in a round that allows about 100 kB. */
         WINDOW_FRAME_LIMIT_EXCEEDED,
         WRONG_ANSWER,
         ENGINE_FAILED

@@ -1,0 +1,79 @@
+package org.skyshard.executor.window;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.spill.SpillFile;
+
+/**
+ * The rows of one window partition in a spill file, as blocks of equal size with random access. A position is a row's
+ * index in the partition. All appends precede all reads.
+ */
+final class PartitionBlocks implements AutoCloseable {
+
+    private final List<DataType> types;
+    private final int blockRowCount;
+    private final SpillFile file;
+    private final LongArrayList fileOffsets = new LongArrayList();
+    private final BlockCache<Batch> cache = new BlockCache<>(this::readBlock);
+
+    PartitionBlocks(List<DataType> types, int blockRowCount, ExecutionContext context) {
+        this.types = types;
+        this.blockRowCount = blockRowCount;
+        this.file = new SpillFile(context);
+    }
+
+    /** Only the last block may be shorter than the others. */
+    void appendBlock(Batch block) {
+        if (block.rowCount() > 0) {
+            fileOffsets.add(file.getByteCount());
+            file.append(block);
+        }
+    }
+
+    Batch getBlock(int index) {
+        return cache.getValue(index);
+    }
+
+    Batch concatenateBlocks(IntStream indexes) {
+        return Batches.concatenate(types, indexes.mapToObj(this::getBlock).toList());
+    }
+
+    List<DataType> getTypes() {
+        return types;
+    }
+
+    int getBlockCount() {
+        return fileOffsets.size();
+    }
+
+    long getRowCount() {
+        return file.getRowCount();
+    }
+
+    /** Returns the position of a block's first row; the row count for the block after the last. */
+    int getStart(int block) {
+        return Math.toIntExact(Math.min(file.getRowCount(), (long) block * blockRowCount));
+    }
+
+    int findBlock(int position) {
+        return position / blockRowCount;
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private Batch readBlock(int index) {
+        try (BatchSource source = file.openReader(fileOffsets.getLong(index))) {
+            return Objects.requireNonNull(source.readBatch());
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package org.skyshard.executor.window;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.RangeAggregator;
+import org.skyshard.plan.WindowCall;
+
+/** Evaluates a window call by random access to a spilled partition, with memory that does not grow with its frames. */
+interface SpilledCall {
+    /** Appends the result of each row of the block. */
+    void evaluateBlock(int block, ColumnBuilder results);
+
+    default long getRetainedBytes() {
+        return 0;
+    }
+
+    /** Returns null for a call that depends only on the position of a row and of its first peer. */
+    static @Nullable SpilledCall create(
+            WindowCall call, PartitionBlocks blocks, SpilledFrames frames, ExecutionContext context) {
+        return switch (call.getKind()) {
+            case AGGREGATE ->
+                new RangeAggregator(call.getAggregate()).isCombinable()
+                        ? new SpilledAggregate(call, blocks, frames, context)
+                        : new StreamedAggregate(call, blocks, frames, context);
+            case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> new SpilledValues(call, blocks, frames);
+            case CUME_DIST ->
+                (block, results) -> Arrays.stream(frames.findGroupStarts(block, 1))
+                        .forEach(end -> results.appendObject(end / (double) blocks.getRowCount()));
+            default -> null;
+        };
+    }
+}
