@@ -31,7 +31,7 @@ class ResultFormatTest extends ServerFixture {
     @ParameterizedTest
     @ValueSource(strings = {"votable", "votable/td", "fits", "parquet"})
     void preservesValuesAndNulls(String format) throws Exception {
-        for (int rowCount : new int[] {0, 1, 2, 3, 300, 40_000}) {
+        for (int rowCount : new int[] {0, 1, 2, 3, 300, format.equals("parquet") ? 200_000 : 40_000}) {
             FakeResult result = SampleResults.createRandom(rowCount, rowCount);
             assertThat(formatRows(readRows(result, format)))
                     .as("rowCount=%d", rowCount)

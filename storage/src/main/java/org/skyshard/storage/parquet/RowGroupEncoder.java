@@ -3,12 +3,15 @@ package org.skyshard.storage.parquet;
 import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.ColumnBuilder;
 
 /**
  * Encodes one row group at a time in memory, for {@link ParquetWriter#appendRowGroup}, so that several threads can work
@@ -16,11 +19,14 @@ import org.skyshard.common.vector.BatchBuilder;
  */
 public final class RowGroupEncoder {
     private final List<ColumnSchema> columns;
-    private final BatchBuilder rows;
+    /** One column at a time is gathered, so that it stays in the cache. */
+    private final Map<DataType, ColumnBuilder> builders = new EnumMap<>(DataType.class);
+
     private final ByteSink bytes = new ByteSink();
     private final CountingOutputStream output = new CountingOutputStream(bytes);
     private final ColumnChunkWriter chunkWriter;
     private List<ColumnChunk> chunks = List.of();
+    private int rowCount;
 
     /** The offset of the row group's first byte, as its chunks count offsets. */
     private long startOffset;
@@ -28,28 +34,46 @@ public final class RowGroupEncoder {
     /** {@code pageRowCount} is a multiple of 64. */
     public RowGroupEncoder(List<ColumnSchema> columns, int pageRowCount) {
         this.columns = List.copyOf(columns);
-        rows = new BatchBuilder(columns.stream().map(ColumnSchema::type).toList());
+
         chunkWriter = new ColumnChunkWriter(output, pageRowCount);
     }
 
     /** Replaces the row group by the rows of the batches. The bytes do not depend on earlier calls. */
     public void encodeRows(List<Batch> batches) throws IOException {
-        rows.clear();
-        rows.reserve(batches.stream().mapToInt(Batch::rowCount).sum());
-        batches.forEach(rows::append);
+        rowCount = batches.stream().mapToInt(Batch::rowCount).sum();
+        // Growing in steps would allocate three times the final size.
+        bytes.reset();
+        bytes.allocate(Math.toIntExact((long) rowCount
+                * columns.stream()
+                        .mapToInt(column -> ParquetTypes.getWidth(column.type()))
+                        .sum()));
         bytes.reset();
         startOffset = output.getCount();
         chunks = new ArrayList<>();
-        Batch group = rows.getBatch();
-        for (int column = 0; column < columns.size() && group.rowCount() > 0; column++) {
+        for (int column = 0; column < columns.size() && rowCount > 0; column++) {
+            ColumnBuilder values = getEmptyBuilder(columns.get(column).type());
+            values.reserve(rowCount);
+            for (Batch batch : batches) {
+                values.appendRange(batch.getColumn(column), 0, batch.rowCount());
+            }
             chunks.add(chunkWriter
-                    .writeChunk(columns.get(column), group.getColumn(column), group.rowCount())
+                    .writeChunk(columns.get(column), values.getVector(), rowCount)
                     .metadata());
         }
     }
 
+    private ColumnBuilder getEmptyBuilder(DataType type) {
+        if (type == DataType.VARCHAR || type == DataType.BINARY) {
+            // A cleared builder keeps a small dictionary, which would change the codes.
+            return ColumnBuilder.create(type);
+        }
+        ColumnBuilder builder = builders.computeIfAbsent(type, ColumnBuilder::create);
+        builder.clear();
+        return builder;
+    }
+
     int getRowCount() {
-        return rows.getRowCount();
+        return rowCount;
     }
 
     /** Writes the row group once, at the end of {@code file}, and returns its chunks with their offsets there. */

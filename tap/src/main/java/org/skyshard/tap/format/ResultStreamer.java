@@ -4,12 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
@@ -35,8 +36,8 @@ public final class ResultStreamer implements AutoCloseable {
     /** A segment's rows and their text. */
     private static final int SEGMENT_BUFFER_BYTES = 4 << 20;
 
-    /** A row group exists as rows, as columns and as pages, and its last batch exceeds the nominal size. */
-    private static final int ROW_GROUP_BUFFER_RATIO = 4;
+    /** A row group exists as rows and as pages, and its last batch exceeds the nominal size. */
+    private static final int ROW_GROUP_BUFFER_RATIO = 3;
 
     /** The segments between reading and writing. A download gets more than the minimum only while memory is plentiful. */
     private static final int MIN_SEGMENT_COUNT = 2;
@@ -106,16 +107,15 @@ public final class ResultStreamer implements AutoCloseable {
     private void streamSegments(
             SegmentReader reader, int segmentCount, ResultEncoder encoder, OutputBuffer buffer, Output output)
             throws IOException {
-        List<SegmentEncoder> segmentEncoders = Stream.generate(encoder::createSegmentEncoder)
-                .limit(segmentCount)
-                .toList();
+        // A stack, so that no more buffers are allocated than are in use at once.
+        Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
         try (BackgroundWriter writer = new BackgroundWriter(memory, stallTimeout)) {
-            for (long index = 0; ; index++) {
+            for (boolean first = true; ; first = false) {
                 Segment segment;
                 try {
                     segment = reader.readSegment();
                 } catch (RuntimeException failure) {
-                    if (index > 0) {
+                    if (!first) {
                         writer.startWrite(() -> {
                             encoder.encodeFailure(
                                     SkyshardException.classify(failure).getMessage());
@@ -125,7 +125,8 @@ public final class ResultStreamer implements AutoCloseable {
                     throw failure;
                 }
                 writer.waitForWrites(segmentCount - 1);
-                SegmentEncoder segmentEncoder = segmentEncoders.get((int) (index % segmentCount));
+                SegmentEncoder segmentEncoder =
+                        Objects.requireNonNullElseGet(idleEncoders.poll(), encoder::createSegmentEncoder);
                 Future<?> encoding = encoderPool.submit(() -> {
                     segmentEncoder.encodeRows(segment.batches());
                     return null;
@@ -134,6 +135,7 @@ public final class ResultStreamer implements AutoCloseable {
                 writer.startWrite(() -> {
                     waitForTask(encoding);
                     segmentEncoder.appendRows();
+                    idleEncoders.push(segmentEncoder);
                     if (last) {
                         encoder.encodeTrailer();
                     }
