@@ -25,11 +25,12 @@ final class JobStore {
     private static final int MAXIMUM_ATTEMPT_COUNT = 30;
     private static final String FORMER_UNIT_COUNTER = "units";
 
-    private record VersionedRecord(JobRecord record, int version) {}
+    record VersionedRecord(JobRecord record, int version) {}
 
     private final MetadataStore metadata;
     private final ReleaseCatalog releases;
     private final SharedBarrier barrier;
+    private final WrittenRecords writtenRecords = new WrittenRecords();
     private volatile Consumer<JobRecord> endListener = _ -> {};
 
     JobStore(MetadataStore metadata, ReleaseCatalog releases) {
@@ -57,7 +58,7 @@ final class JobStore {
         operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
             try {
-                barrier.runWrite(() -> metadata.commit(operations));
+                commitRecord(new VersionedRecord(record, 0), operations);
                 return;
             } catch (UnknownCommitOutcomeException | CommitConflictException e) {
                 metadata.awaitWriteBarrier();
@@ -71,6 +72,19 @@ final class JobStore {
         }
     }
 
+    private void commitRecord(VersionedRecord value, List<MetadataOperation> operations) {
+        writtenRecords.runCommit(
+                JobIds.getRecordPath(value.record().getId()),
+                value,
+                barrier.getSequence(),
+                () -> barrier.runWrite(() -> metadata.commit(operations)));
+    }
+
+    /** Receives the events of a watch on {@link JobIds#ROOT}. */
+    void handleChange(String path) {
+        writtenRecords.handleChange(path);
+    }
+
     /** May miss the latest changes made through other coordinators. Includes tombstones. */
     Optional<JobRecord> findRecord(String id) {
         return findVersionedRecord(id).map(VersionedRecord::record);
@@ -78,7 +92,10 @@ final class JobStore {
 
     /** Like {@link #findRecord} without tombstones, but a write barrier precedes NOT_FOUND. */
     JobRecord getRecentRecord(String id) {
-        return findLiveRecord(id).orElseGet(() -> getCurrentRecord(id));
+        return findRecentRecord(id)
+                .map(VersionedRecord::record)
+                .filter(record -> !record.getDeleted())
+                .orElseGet(() -> getCurrentRecord(id));
     }
 
     /** Returns the record with every change that was acknowledged before this call. */
@@ -88,16 +105,19 @@ final class JobStore {
 
     /** Returns the record with every change that was acknowledged before {@link #getWriteSequence} returned {@code writeSequence}. */
     JobRecord getRecordAfter(String id, long writeSequence) {
-        barrier.awaitWriteAfter(writeSequence);
-        return findLiveRecord(id).orElseThrow(() -> createNotFound(id));
+        return findWrite(id)
+                .filter(write -> write.startSequence() >= writeSequence)
+                .map(write -> write.value().record())
+                .or(() -> {
+                    barrier.awaitWriteAfter(writeSequence);
+                    return findRecord(id);
+                })
+                .filter(record -> !record.getDeleted())
+                .orElseThrow(() -> createNotFound(id));
     }
 
     long getWriteSequence() {
         return barrier.getSequence();
-    }
-
-    private Optional<JobRecord> findLiveRecord(String id) {
-        return findRecord(id).filter(record -> !record.getDeleted());
     }
 
     /**
@@ -114,7 +134,7 @@ final class JobStore {
         long writeSequence = getWriteSequence();
         long writeId = ThreadLocalRandom.current().nextLong();
         try {
-            JobRecord updated = updateRecord(id, checkedChange, writeId);
+            JobRecord updated = updateRecord(id, checkedChange, writeId, true);
             if (updated.getWriteId() == writeId) {
                 return updated;
             }
@@ -124,7 +144,7 @@ final class JobStore {
             }
         }
         barrier.awaitWriteAfter(writeSequence);
-        return updateRecord(id, checkedChange, writeId);
+        return updateRecord(id, checkedChange, writeId, false);
     }
 
     /**
@@ -132,12 +152,16 @@ final class JobStore {
      * record, and throws to refuse. If this method throws UNAVAILABLE, the change may have been applied.
      */
     JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change) {
-        return updateRecord(id, change, ThreadLocalRandom.current().nextLong());
+        return updateRecord(id, change, ThreadLocalRandom.current().nextLong(), true);
     }
 
-    private JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change, long writeId) {
+    private JobRecord updateRecord(
+            String id, Consumer<JobRecord.Builder> change, long writeId, boolean usesWrittenRecords) {
         for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
-            VersionedRecord current = findVersionedRecord(id).orElseThrow(() -> createNotFound(id));
+            VersionedRecord current = (attempt == 0 && usesWrittenRecords
+                            ? findRecentRecord(id)
+                            : findVersionedRecord(id))
+                    .orElseThrow(() -> createNotFound(id));
             if (current.record().getWriteId() == writeId) {
                 return current.record();
             }
@@ -151,7 +175,7 @@ final class JobStore {
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
-                barrier.runWrite(() -> metadata.commit(operations));
+                commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
                 if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
                     endListener.accept(updated);
                 }
@@ -216,12 +240,23 @@ final class JobStore {
         return operations;
     }
 
+    private Optional<VersionedRecord> findRecentRecord(String id) {
+        return findWrite(id).map(WrittenRecords.Write::value).or(() -> findVersionedRecord(id));
+    }
+
+    private Optional<WrittenRecords.Write> findWrite(String id) {
+        return JobIds.isValid(id) ? writtenRecords.findWrite(JobIds.getRecordPath(id)) : Optional.empty();
+    }
+
     private Optional<VersionedRecord> findVersionedRecord(String id) {
         if (!JobIds.isValid(id)) {
             return Optional.empty();
         }
-        return metadata.getValue(JobIds.getRecordPath(id))
+        String path = JobIds.getRecordPath(id);
+        Optional<VersionedRecord> found = metadata.getValue(path)
                 .map(value -> new VersionedRecord(parseRecord(id, value.data()), value.version()));
+        writtenRecords.handleRead(path, found);
+        return found;
     }
 
     private static JobRecord parseRecord(String id, byte[] data) {

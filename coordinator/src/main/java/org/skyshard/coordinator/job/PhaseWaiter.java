@@ -21,8 +21,13 @@ final class PhaseWaiter {
         this.store = store;
     }
 
-    /** Receives the events of a watch on {@link JobIds#ROOT}. */
-    synchronized void handleChange(String path) {
+    /** Receives the events of a watch on {@link JobIds#ROOT}. The store gets them first, so that a waiter reads the change. */
+    void handleChange(String path) {
+        store.handleChange(path);
+        wakeWaiters(path);
+    }
+
+    private synchronized void wakeWaiters(String path) {
         (path.equals(JobIds.ROOT) ? waitersByPath.values() : waitersByPath.get(path)).forEach(Semaphore::release);
     }
 

@@ -78,6 +78,29 @@ class JobStoreTest {
     }
 
     @Test
+    void forgetsItsOwnCommitWhenAnotherChangeIsReported() {
+        local.updateRecord(id, record -> record.setRowCount(1));
+        local.handleChange(JobIds.getRecordPath(id));
+        remote.updateCurrentRecord(id, record -> record.setRowCount(2));
+        metadata.awaitWriteBarrier();
+        local.handleChange(JobIds.getRecordPath(id));
+        assertThat(local.getRecentRecord(id).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void neverTakesItsOwnEarlierCommitForTheCurrentRecord() {
+        local.updateRecord(id, record -> record.setRowCount(1));
+        remote.updateCurrentRecord(id, record -> record.setRowCount(2));
+        assertThat(local.getCurrentRecord(id).getRowCount()).isEqualTo(2);
+        assertThat(local.getRecentRecord(id).getRowCount()).isEqualTo(2);
+
+        local.updateRecord(id, record -> record.setRowCount(3));
+        remote.updateCurrentRecord(id, record -> record.setRowCount(4));
+        local.updateCurrentRecord(id, record -> record.setRowCount(3));
+        assertThat(remote.getCurrentRecord(id).getRowCount()).isEqualTo(3);
+    }
+
+    @Test
     void returnsTheCurrentPhaseAtATimeout() throws InterruptedException {
         remote.updateRecord(id, record -> record.setPhase(Phase.ABORTED));
         assertThat(waiter.waitForPhaseChange(id, null, Duration.ofMillis(1)).getPhase())

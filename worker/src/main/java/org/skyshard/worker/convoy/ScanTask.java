@@ -7,9 +7,11 @@ import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.SealInterval;
 import org.skyshard.executor.Fragment;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
 
 /** One query's share of the convoys: the chunks that it still needs here. Guarded by the scheduler's lock. */
 final class ScanTask {
+    private static final long MINIMUM_RESULT_PARTIAL_BYTES = 8 << 20;
     private static final long MAXIMUM_PARTIAL_BYTES = 128 << 20;
 
     final RunningTask running;
@@ -29,6 +31,7 @@ final class ScanTask {
     long visitedRowCount;
     private final long startNanos = System.nanoTime();
     private @Nullable OpenPartial openPartial;
+    private long earlierPartialBytes;
 
     ScanTask(RunningTask running, Fragment fragment, ChunkLoader loader) {
         this.running = running;
@@ -43,6 +46,7 @@ final class ScanTask {
     OpenPartial beginChunk(int chunk, int threadCount) {
         OpenPartial partial = openPartial;
         if (partial == null || partial.closed) {
+            earlierPartialBytes += partial == null ? 0 : partial.writer.getByteCount();
             partial = new OpenPartial(this, fragment, running.createWriter(), threadCount);
             referenceCount.incrementAndGet();
             openPartial = partial;
@@ -56,8 +60,15 @@ final class ScanTask {
     boolean isSealDue(OpenPartial partial) {
         long nanos = System.nanoTime();
         return nanos - partial.openNanos > SealInterval.computeNanos(running.getRequest(), nanos - startNanos)
-                || partial.writer.getByteCount() > MAXIMUM_PARTIAL_BYTES
+                || partial.writer.getByteCount() > getPartialByteLimit()
                 || stage.hasRowLimit();
+    }
+
+    /** A job stores each gathered partial while the scan goes on, so those start small and grow with the output. */
+    private long getPartialByteLimit() {
+        return stage.getOutput().getKind() == StageOutput.Kind.GATHER
+                ? Math.clamp(earlierPartialBytes / 4, MINIMUM_RESULT_PARTIAL_BYTES, MAXIMUM_PARTIAL_BYTES)
+                : MAXIMUM_PARTIAL_BYTES;
     }
 
     /** Closes the open partial, and returns it if no visit remains to seal it. */
