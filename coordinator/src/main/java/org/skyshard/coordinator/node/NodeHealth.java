@@ -103,6 +103,12 @@ public final class NodeHealth {
                 .keySet());
     }
 
+    /** Returns whether the node has not answered a probe for {@code nanos}, as during a long garbage collection. */
+    public boolean isSilent(String nodeId, long nanos) {
+        Long startNanos = probeStartNanos.get(nodeId);
+        return startNanos != null && System.nanoTime() - startNanos >= nanos;
+    }
+
     /** Returns whether any node has answered a probe within {@code duration}. */
     public boolean hasRecentAnswer(Duration duration) {
         return System.nanoTime() - answerNanos < duration.toNanos();

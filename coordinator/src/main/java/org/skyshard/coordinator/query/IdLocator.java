@@ -1,9 +1,13 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +31,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.storage.RowLocation;
 
 /** The first hop of an ID lookup: asks the index shards' replicas, with hedging. A failure is never "no such ID". */
 final class IdLocator {
@@ -34,6 +39,7 @@ final class IdLocator {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Reply(
+            LocateIdsRequest request,
             Set<Integer> shards,
             String workerId,
             @Nullable ChunkRowsList rows,
@@ -44,16 +50,20 @@ final class IdLocator {
     private final SchedulerSettings settings;
 
     private final Lane lane;
+    private final HedgeDelay.ByCost hedgeDelays;
+    private final LocationCache cache;
 
-    /** A locator in the BULK lane serves long key lists: it hedges late, and its results give the key of each row. */
+    /** A locator in the BULK lane serves long key lists: it hedges late, and caches nothing. */
     IdLocator(NodeRuntime runtime, NodeHealth health, SchedulerSettings settings, Lane lane) {
         this.lane = lane;
         this.runtime = runtime;
         this.health = health;
         this.settings = settings;
+        this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
+        this.cache = new LocationCache(runtime.getConfiguration().memoryBytes() / 50);
     }
 
-    /** Returns the rows of the keys by chunk. */
+    /** Returns the rows of the keys by chunk, with the key of each row. */
     Map<Integer, ChunkRows> locateKeys(PinnedRelease release, String table, long[] keys) throws InterruptedException {
         return new Lookup(release, table, keys).execute();
     }
@@ -62,57 +72,86 @@ final class IdLocator {
         private final PinnedRelease release;
         private final String table;
         private final Map<Integer, List<Long>> missingKeys = new TreeMap<>();
-        private final Map<Integer, Set<String>> askedWorkers = new HashMap<>();
-        private final Set<String> awaitedWorkers = new HashSet<>();
+        private final SetMultimap<Integer, String> askedWorkersByShard = HashMultimap.create();
+        private final SetMultimap<String, Integer> awaitedShardsByWorker = HashMultimap.create();
         private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-        private final Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();
+        private final Map<Integer, ChunkRows.Builder> rowsByChunk = new HashMap<>();
+        private final HedgeDelay hedgeDelay;
         private String lastError = "";
 
         Lookup(PinnedRelease release, String table, long[] keys) {
             this.release = release;
             this.table = table;
             for (long key : keys) {
-                missingKeys
-                        .computeIfAbsent(release.getManifest().getIndexUnit(table, key), _ -> new ArrayList<>())
-                        .add(key);
+                List<RowLocation> cached = lane == Lane.BULK
+                        ? null
+                        : cache.findLocations(release.getManifest().getHash(), table, key);
+                if (cached == null) {
+                    missingKeys
+                            .computeIfAbsent(release.getManifest().getIndexUnit(table, key), _ -> new ArrayList<>())
+                            .add(key);
+                } else {
+                    cached.forEach(location ->
+                            getRows(location.chunkId()).addRows(location.row()).addKeys(key));
+                }
             }
+            hedgeDelay = hedgeDelays.selectDelay(
+                    missingKeys.values().stream().mapToInt(List::size).max().orElse(0));
+        }
+
+        private ChunkRows.Builder getRows(int chunk) {
+            return rowsByChunk.computeIfAbsent(
+                    chunk, _ -> ChunkRows.newBuilder().setChunk(chunk));
         }
 
         Map<Integer, ChunkRows> execute() throws InterruptedException {
             long startNanos = System.nanoTime();
-            long waitNanos =
-                    lane == Lane.BULK ? RETRY_NANOS : settings.hedgeDelay().toNanos();
+            // The waits double, so a third replica is asked soon if the second is slow too.
+            long waitNanos = lane == Lane.BULK ? RETRY_NANOS : hedgeDelay.getNanos();
+            long deadlineNanos = startNanos + waitNanos;
             askReplicas(missingKeys.keySet());
             while (!missingKeys.isEmpty()) {
-                Reply reply = replies.poll(waitNanos, TimeUnit.NANOSECONDS);
+                Reply reply = replies.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
                 if (reply != null) {
                     handleReply(reply);
-                    continue;
+                    // Each request of a long list takes long, so only a silence counts.
+                    deadlineNanos = lane == Lane.BULK ? System.nanoTime() + waitNanos : deadlineNanos;
+                } else {
+                    checkGracePeriod(startNanos);
+                    hedgeRequests(waitNanos >= RETRY_NANOS);
+                    waitNanos = Math.clamp(2 * waitNanos, 1, RETRY_NANOS);
+                    deadlineNanos = System.nanoTime() + waitNanos;
                 }
-                if (System.nanoTime() - startNanos > settings.unavailableGrace().toNanos()) {
-                    throw new SkyshardException(
-                            ErrorCode.CHUNKS_UNAVAILABLE,
-                            "release " + release.getManifest().getName()
-                                    + " has no reachable replica of the ID index of " + table + ", index chunks "
-                                    + missingKeys.keySet() + lastError);
-                }
-                boolean allowed = waitNanos == RETRY_NANOS;
-                for (String workerId : awaitedWorkers) {
-                    allowed |= health.reportSlowRequest(workerId);
-                }
-                if (waitNanos == RETRY_NANOS && awaitedWorkers.isEmpty()) {
-                    askedWorkers.clear();
-                }
-                if (allowed) {
-                    askReplicas(missingKeys.keySet());
-                }
-                waitNanos = RETRY_NANOS;
             }
-            return rowsByChunk;
+            return new HashMap<>(Maps.transformValues(rowsByChunk, ChunkRows.Builder::build));
+        }
+
+        private void checkGracePeriod(long startNanos) {
+            if (System.nanoTime() - startNanos > settings.unavailableGrace().toNanos()) {
+                throw new SkyshardException(
+                        ErrorCode.CHUNKS_UNAVAILABLE,
+                        "release " + release.getManifest().getName()
+                                + " has no reachable replica of the ID index of " + table + ", index chunks "
+                                + missingKeys.keySet() + lastError);
+            }
+        }
+
+        /** A retry ignores the hedging budget, and asks replicas again that have failed. */
+        private void hedgeRequests(boolean isRetry) {
+            if (isRetry && awaitedShardsByWorker.isEmpty()) {
+                askedWorkersByShard.clear();
+            }
+            Set<Integer> shards = new HashSet<>(isRetry ? missingKeys.keySet() : Set.of());
+            awaitedShardsByWorker.asMap().forEach((workerId, awaitedShards) -> {
+                if (awaitedShards.stream().anyMatch(missingKeys::containsKey) && health.reportSlowRequest(workerId)) {
+                    shards.addAll(awaitedShards);
+                }
+            });
+            askReplicas(shards);
         }
 
         private void handleReply(Reply reply) {
-            awaitedWorkers.remove(reply.workerId());
+            awaitedShardsByWorker.get(reply.workerId()).removeAll(reply.shards());
             SkyshardException failure = reply.failure();
             if (failure != null) {
                 if (!failure.getCode().isRetryable()) {
@@ -127,56 +166,62 @@ final class IdLocator {
                 // Rows that a hedge reports twice are harmless, since they only prune.
                 reply.rows()
                         .getChunksList()
-                        .forEach(rows -> rowsByChunk.merge(
-                                rows.getChunk(),
-                                rows,
-                                (old, added) -> old.toBuilder().mergeFrom(added).build()));
+                        .forEach(rows -> getRows(rows.getChunk()).mergeFrom(rows));
+                if (lane == Lane.INTERACTIVE) {
+                    cache.addReply(reply.request(), reply.rows());
+                }
                 missingKeys.keySet().removeAll(reply.shards());
             }
         }
 
-        /** Sends each missing shard's keys to its first reachable replica that has not been asked, one request for each worker. */
+        /** Sends each missing shard's keys to another replica, one request for each worker. */
         private void askReplicas(Set<Integer> shards) {
             Map<NodeInfo, Set<Integer>> shardsByWorker = new HashMap<>();
             for (int shard : shards) {
-                if (missingKeys.containsKey(shard)) {
-                    Set<String> asked = askedWorkers.computeIfAbsent(shard, _ -> new HashSet<>());
-                    for (String workerId : release.getPlacement().getReplicas(shard)) {
-                        NodeInfo worker = health.findReachableNode(workerId).orElse(null);
-                        if (worker != null && asked.add(workerId)) {
-                            shardsByWorker
-                                    .computeIfAbsent(worker, _ -> new HashSet<>())
-                                    .add(shard);
-                            break;
-                        }
-                    }
+                NodeInfo worker = missingKeys.containsKey(shard) ? findReplica(shard) : null;
+                if (worker != null) {
+                    askedWorkersByShard.put(shard, worker.id());
+                    shardsByWorker.computeIfAbsent(worker, _ -> new HashSet<>()).add(shard);
                 }
             }
             shardsByWorker.forEach(this::sendRequest);
         }
 
+        /** Returns the first reachable replica that has not been asked, preferably one that is not silent. */
+        private @Nullable NodeInfo findReplica(int shard) {
+            return release.getPlacement().getReplicas(shard).stream()
+                    .filter(workerId -> !askedWorkersByShard.containsEntry(shard, workerId))
+                    .flatMap(workerId -> health.findReachableNode(workerId).stream())
+                    .min(Comparator.comparing(worker -> health.isSilent(worker.id(), hedgeDelay.getNanos())))
+                    .orElse(null);
+        }
+
         private void sendRequest(NodeInfo worker, Set<Integer> shards) {
-            LocateIdsRequest.Builder request = LocateIdsRequest.newBuilder()
+            LocateIdsRequest.Builder builder = LocateIdsRequest.newBuilder()
                     .setManifestHash(release.getManifest().getHash())
                     .setTable(table)
-                    .setReturnsKeys(lane == Lane.BULK);
-            shards.forEach(shard -> request.addAllKeys(missingKeys.getOrDefault(shard, List.of())));
-            awaitedWorkers.add(worker.id());
+                    .setReturnsKeys(true);
+            shards.forEach(shard -> builder.addAllKeys(missingKeys.getOrDefault(shard, List.of())));
+            LocateIdsRequest request = builder.build();
+            awaitedShardsByWorker.putAll(worker.id(), shards);
+            long sendNanos = System.nanoTime();
             health.recordRequest();
             Futures.addCallback(
                     ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(worker, lane))
                             .withExecutor(MoreExecutors.directExecutor())
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .locateIds(request.build()),
+                            .locateIds(request),
                     new FutureCallback<>() {
                         @Override
                         public void onSuccess(@Nullable ChunkRowsList rows) {
-                            replies.add(new Reply(shards, worker.id(), rows, null));
+                            hedgeDelay.recordLatency(System.nanoTime() - sendNanos);
+                            replies.add(new Reply(request, shards, worker.id(), rows, null));
                         }
 
                         @Override
                         public void onFailure(Throwable failure) {
-                            replies.add(new Reply(shards, worker.id(), null, RpcErrors.toSkyshardException(failure)));
+                            replies.add(new Reply(
+                                    request, shards, worker.id(), null, RpcErrors.toSkyshardException(failure)));
                         }
                     },
                     MoreExecutors.directExecutor());

@@ -17,6 +17,9 @@ final class QueryClassifier {
 
     private static final long MAXIMUM_ROW_LIMIT = 100_000;
 
+    /** Reading any row of a chunk decodes a page of each column. */
+    private static final long ROWS_PER_CHUNK_OPENING = 1024;
+
     private QueryClassifier() {}
 
     static boolean isInteractive(PreparedQuery query, Map<Integer, StageChunks> stageChunks) {
@@ -39,6 +42,18 @@ final class QueryClassifier {
                     .sum();
         }
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
+    }
+
+    /** Estimates the work of one of a query's tasks, in rows read. */
+    static long estimateTaskCost(Map<Integer, StageChunks> stageChunks, int workerCount) {
+        return stageChunks.values().stream()
+                .mapToLong(stage -> {
+                    long chunkCount = stage.chunks().getCardinality();
+                    return (stage.estimatedRowCount() + ROWS_PER_CHUNK_OPENING * chunkCount)
+                            / Math.max(1, Math.min(chunkCount, workerCount));
+                })
+                .max()
+                .orElse(0);
     }
 
     /** The chunks of a routed input are not known yet, so each of its rows counts as one. */

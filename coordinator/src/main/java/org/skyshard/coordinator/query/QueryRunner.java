@@ -29,7 +29,7 @@ import org.skyshard.planner.PlannedQuery;
 
 /** Runs prepared queries on the calling thread: prunes, classifies, admits and drives them. Thread-safe. */
 public final class QueryRunner {
-    private static final long INTERACTIVE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MINIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SCAN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** A scan that finds no node with memory or disk space returns to the queue this often before it fails. */
     private static final int MAXIMUM_REQUEUE_COUNT = 4;
@@ -47,6 +47,7 @@ public final class QueryRunner {
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
     private final IdLocator bulkLocator;
+    private final HedgeDelay.ByCost hedgeDelays;
     /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
     private final Semaphore scanStepPermits;
 
@@ -70,6 +71,7 @@ public final class QueryRunner {
                 new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
         this.settings = readSettings(runtime.getConfiguration().settings());
         this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings, Lane.INTERACTIVE));
+        this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
         this.bulkLocator = new IdLocator(runtime, health, settings, Lane.BULK);
         this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
         this.scanCount = runtime.getCounters().getCounter("scan_queries");
@@ -190,7 +192,10 @@ public final class QueryRunner {
         private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
             observer.handleAdmitted();
 
-            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor, workerLoads);
+            HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
+                    stageChunks, runtime.getMembership().getWorkers().size()));
+            long hedgeNanos = hedgeDelay.getNanos();
+            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor, workerLoads, hedgeDelay);
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),
@@ -200,10 +205,19 @@ public final class QueryRunner {
                     new PlacedReplicas(query),
                     interactive);
             QueryExecution execution = new QueryExecution(
-                    specification, interactive ? settings : getScanSettings(query), environment, snapshot);
+                    specification,
+                    interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),
+                    environment,
+                    snapshot);
             try {
                 for (int lostResultCount = 0; ; lostResultCount++) {
-                    processEvents(execution, environment, interactive);
+                    processEvents(
+                            execution,
+                            environment,
+                            interactive,
+                            interactive
+                                    ? Math.clamp(hedgeNanos / 2, MINIMUM_TICK_NANOS, SCAN_TICK_NANOS)
+                                    : SCAN_TICK_NANOS);
                     try {
                         QueryOutput output = query.mode() == PlannedQuery.Mode.EXECUTE
                                 ? QueryOutput.create(query, execution.getResult())
@@ -225,12 +239,13 @@ public final class QueryRunner {
             }
         }
 
-        private void processEvents(QueryExecution execution, RpcEnvironment environment, boolean interactive)
+        private void processEvents(
+                QueryExecution execution, RpcEnvironment environment, boolean interactive, long tickNanos)
                 throws InterruptedException {
-            long tickNanos = interactive ? INTERACTIVE_TICK_NANOS : SCAN_TICK_NANOS;
             runStep(interactive, execution::advance);
             long startNanos = System.nanoTime();
-            long tickDeadline = startNanos + tickNanos;
+            // An interactive query has nothing to do before its hedge delay, which is two ticks.
+            long tickDeadline = startNanos + (interactive ? 2 * tickNanos : tickNanos);
             while (!execution.isComplete()) {
                 Notification notification = environment.pollNotification(tickDeadline - System.nanoTime());
                 if (notification != null) {

@@ -36,9 +36,16 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final NodeHealth health;
     private final TaskExecutor localExecutor;
     private final WorkerLoads workerLoads;
+    private final HedgeDelay hedgeDelay;
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
-    RpcEnvironment(NodeRuntime runtime, NodeHealth health, TaskExecutor localExecutor, WorkerLoads workerLoads) {
+    RpcEnvironment(
+            NodeRuntime runtime,
+            NodeHealth health,
+            TaskExecutor localExecutor,
+            WorkerLoads workerLoads,
+            HedgeDelay hedgeDelay) {
+        this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
         this.runtime = runtime;
         this.health = health;
@@ -114,6 +121,11 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
+    public boolean isSilent(String nodeId) {
+        return health.isSilent(nodeId, hedgeDelay.getNanos());
+    }
+
+    @Override
     public boolean reportSlowTask(String nodeId) {
         return health.reportSlowRequest(nodeId);
     }
@@ -123,7 +135,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
         if (task.getNodeId().equals(getLocalNodeId())) {
             return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
         }
-        TaskCall call = new TaskCall(task);
+        TaskCall call = new TaskCall(task, request.getInteractive());
         Optional<NodeInfo> node = runtime.getMembership().findNode(task.getNodeId());
         if (node.isEmpty()) {
             call.onCompleted();
@@ -173,10 +185,13 @@ final class RpcEnvironment implements SchedulerEnvironment {
 
     private final class TaskCall implements ClientResponseObserver<TaskRequest, TaskEvent> {
         private final Task task;
+        private final boolean interactive;
+        private final long startNanos = System.nanoTime();
         private @Nullable ClientCallStreamObserver<TaskRequest> stream;
         private volatile boolean finished;
 
-        TaskCall(Task task) {
+        TaskCall(Task task, boolean interactive) {
+            this.interactive = interactive;
             this.task = task;
         }
 
@@ -188,6 +203,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
         @Override
         public void onNext(TaskEvent event) {
             finished = event.getLast();
+            if (interactive && event.hasPartial()) {
+                hedgeDelay.recordLatency(System.nanoTime() - startNanos);
+            }
             notifications.add(new Notification(task, event));
         }
 
@@ -207,6 +225,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
         void cancel() {
             if (!finished && stream != null) {
                 stream.cancel("the task is no longer needed", null);
+                if (interactive) {
+                    hedgeDelay.recordCancellation(System.nanoTime() - startNanos);
+                }
             }
         }
     }

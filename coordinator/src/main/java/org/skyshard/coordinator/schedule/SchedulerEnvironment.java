@@ -39,6 +39,11 @@ public interface SchedulerEnvironment {
     /** Lets a stalled worker run a task whose output is discarded. Its completion ends the stall. */
     void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout);
 
+    /** Returns true if the node has not answered since an interactive request was slow, so that another replica is the better choice. */
+    default boolean isSilent(String nodeId) {
+        return false;
+    }
+
     /** Reports a slow interactive task, and returns true if the hedging budget allows a duplicate. */
     boolean reportSlowTask(String nodeId);
 

@@ -14,4 +14,8 @@ public record SchedulerSettings(
         Duration heartbeatTimeout, Duration progressTimeout, Duration unavailableGrace, Duration hedgeDelay) {
     public static final SchedulerSettings DEFAULT = new SchedulerSettings(
             Duration.ofSeconds(6), Duration.ofSeconds(60), Duration.ofSeconds(15), Duration.ofMillis(40));
+
+    public SchedulerSettings withHedgeDelay(Duration delay) {
+        return new SchedulerSettings(heartbeatTimeout, progressTimeout, unavailableGrace, delay);
+    }
 }

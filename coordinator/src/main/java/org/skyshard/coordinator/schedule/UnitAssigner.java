@@ -95,7 +95,7 @@ final class UnitAssigner {
             String node = nodes.get(Math.floorMod((long) offset + i, nodes.size()));
             if (environment.isReachable(node) && !stage.failures.isExcluded(node, unit) && isAllowed.test(node)) {
                 if (!stage.failures.isAvoided(node, unit)
-                        && (query.interactive() || environment.getStallNanos(node) < 0)) {
+                        && (query.interactive() ? !environment.isSilent(node) : environment.getStallNanos(node) < 0)) {
                     return node;
                 }
                 lastChoice = lastChoice == null ? node : lastChoice;

@@ -1,0 +1,53 @@
+package org.skyshard.coordinator.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.exchange.protocol.ChunkRowsList;
+import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.storage.RowLocation;
+
+/** The locations of frequently requested IDs, absent ones included. Releases are immutable, so no entry goes stale. Thread-safe. */
+final class LocationCache {
+    private static final int BYTES_PER_LOCATION = 160;
+
+    private record Key(String manifestHash, String table, long indexKey) {}
+
+    private final Cache<Key, List<RowLocation>> locations;
+
+    LocationCache(long byteLimit) {
+        locations = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(byteLimit / BYTES_PER_LOCATION)
+                .<Key, List<RowLocation>>weigher((_, list) -> Math.max(1, list.size()))
+                .build();
+    }
+
+    @Nullable
+    List<RowLocation> findLocations(String manifestHash, String table, long key) {
+        return locations.getIfPresent(new Key(manifestHash, table, key));
+    }
+
+    /** Stores the reply to a request, unless it lacks the keys of its rows, as that of an older worker does. */
+    void addReply(LocateIdsRequest request, ChunkRowsList reply) {
+        ListMultimap<Long, RowLocation> locationsByKey = ArrayListMultimap.create();
+        for (ChunkRows rows : reply.getChunksList()) {
+            if (rows.getKeysCount() != rows.getRowsCount()) {
+                return;
+            }
+            for (int index = 0; index < rows.getRowsCount(); index++) {
+                locationsByKey.put(
+                        rows.getKeys(index),
+                        new RowLocation(rows.getKeys(index), rows.getChunk(), rows.getRows(index)));
+            }
+        }
+        for (long key : request.getKeysList()) {
+            locations.put(
+                    new Key(request.getManifestHash(), request.getTable(), key), List.copyOf(locationsByKey.get(key)));
+        }
+    }
+}
