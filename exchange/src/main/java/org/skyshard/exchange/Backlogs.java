@@ -5,12 +5,24 @@ import java.util.concurrent.TimeUnit;
 /** The rule, shared by owners and workers, for moving chunks between workers. */
 public final class Backlogs {
     /** A shorter backlog finishes before another worker could attach to it. */
-    private static final long MINIMUM_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long TRANSFER_NANOS_PER_RIDER = TimeUnit.MILLISECONDS.toNanos(6);
+
+    private static final long MINIMUM_LASTING_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final int LASTING_RATIO = 3;
 
     private Backlogs() {}
 
-    /** Returns true if the difference is larger than the estimates' noise and the transfer's delay. */
-    public static boolean justifiesTransfer(long backlogNanos, long successorBacklogNanos) {
-        return backlogNanos - successorBacklogNanos > Math.max(MINIMUM_EXCESS_NANOS, successorBacklogNanos / 2);
+    /** Each transfer starts a task for every rider, so a worker that still has work takes chunks only from a much slower one. */
+    public static boolean justifiesTransfer(long backlogNanos, long successorBacklogNanos, int riderCount) {
+        return successorBacklogNanos == 0
+                ? backlogNanos > TRANSFER_NANOS + riderCount * TRANSFER_NANOS_PER_RIDER
+                : isLasting(backlogNanos, successorBacklogNanos);
+    }
+
+    /** Returns true if the difference is too large to be noise, so that later scans should follow the transfer. */
+    public static boolean isLasting(long backlogNanos, long successorBacklogNanos) {
+        return backlogNanos > MINIMUM_LASTING_EXCESS_NANOS + LASTING_RATIO * successorBacklogNanos;
     }
 }

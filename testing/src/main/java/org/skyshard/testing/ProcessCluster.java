@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.cli.Main;
@@ -128,6 +129,27 @@ public final class ProcessCluster implements AutoCloseable {
 
     public void killAllNodes() {
         cluster.killNodes(cluster.listNodes());
+    }
+
+    /** Starts one stopped node with some settings replaced; returns when it serves. */
+    public synchronized void restartNode(String nodeId, Map<String, String> changedSettings) throws IOException {
+        ClusterLayout layout = cluster.getLayout();
+        Map<String, String> settings = new HashMap<>(layout.settings());
+        settings.putAll(changedSettings);
+        LocalCluster changed = new LocalCluster(
+                directory,
+                new ClusterLayout(
+                        layout.formatVersion(),
+                        layout.metadataAddresses(),
+                        layout.coordinatorCount(),
+                        layout.workerCount(),
+                        layout.httpPort(),
+                        layout.workerCores(),
+                        layout.workerMemoryBytes(),
+                        layout.coordinatorMemoryBytes(),
+                        settings,
+                        layout.jvmOptions()));
+        changed.startNodes(List.of(changed.getNode(nodeId)), _ -> {});
     }
 
     /** Starts the named nodes, or all nodes if none is named, unless they are running; returns when they serve. */

@@ -131,6 +131,23 @@ class SharedScanTest {
     }
 
     @Test
+    void movesTheChunksOfASlowWorkerToItsPeers() throws IOException {
+        cluster.killNodes("worker-0");
+        cluster.restartNode("worker-0", Map.of("scan.bytes_per_second", "100k"));
+        try {
+            long executionsBefore = sumCounter("chunk_executions");
+            String id = submitScan(1);
+            assertThat(readResult(id)).isEqualTo(expectedRows);
+            assertThat(readProgress(id).at("/counters/transferred_chunks").asLong())
+                    .isPositive();
+            assertThat(sumCounter("chunk_executions") - executionsBefore).isEqualTo(chunkCount);
+            assertThat(readCounters().at("/worker-0/chunk_executions").asLong()).isLessThan(chunkCount / 4);
+        } finally {
+            cluster.killNodes("worker-0", "coordinator-1");
+        }
+    }
+
+    @Test
     void rerunsOnlyTheChunksOfAKilledWorker() throws IOException {
         JsonNode before = readCounters();
         String id = submitScan(1);

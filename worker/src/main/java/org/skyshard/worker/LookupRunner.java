@@ -99,7 +99,7 @@ final class LookupRunner implements ChunkTaskRunner {
                         throw e;
                     }
                     // The state includes part of this chunk, so the owner reassigns the others too when the task ends.
-                    task.returnUnits(RoaringBitmap.bitmapOf(chunk), SkyshardException.classify(e), "");
+                    task.returnUnits(RoaringBitmap.bitmapOf(chunk), SkyshardException.classify(e));
                     return;
                 }
                 finishedChunks.add(chunk);

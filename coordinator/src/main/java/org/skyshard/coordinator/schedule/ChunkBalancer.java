@@ -32,12 +32,18 @@ final class ChunkBalancer {
         }
     }
 
+    void recordTransfer(RoaringBitmap chunks, String successorId) {
+        chunks.forEach((int chunk) -> environment
+                .getWorkerLoads()
+                .recordTransfer(query.manifestHash(), chunk, successorId, environment.getNanos()));
+    }
+
     private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {
         RoaringBitmap heldChunks =
                 stage.failures.removeFailedUnits(workerId, query.replicas().getChunks(workerId));
         List<String> peerIds = estimatePeerBacklogs(stage, heldChunks).entrySet().stream()
                 .filter(peer ->
-                        !peer.getKey().equals(workerId) && Backlogs.justifiesTransfer(peer.getValue(), backlogNanos))
+                        !peer.getKey().equals(workerId) && Backlogs.justifiesTransfer(peer.getValue(), backlogNanos, 1))
                 .collect(Comparators.greatest(MAXIMUM_ASKED_PEER_COUNT, Map.Entry.<String, Long>comparingByValue()))
                 .stream()
                 .map(Map.Entry::getKey)

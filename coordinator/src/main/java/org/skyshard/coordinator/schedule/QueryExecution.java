@@ -188,6 +188,9 @@ public final class QueryExecution {
             failUnits(task, units, Failures.toException(returned.getFailure()));
         } else if (!returned.getSuccessorId().isEmpty()) {
             dispatcher.transferChunks(task.stage, units, returned.getSuccessorId());
+            if (returned.getLasting()) {
+                balancer.recordTransfer(units, returned.getSuccessorId());
+            }
         }
     }
 

@@ -155,9 +155,7 @@ final class TaskDispatcher {
         if (environment.isReachable(successorId) && !transferred.isEmpty()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);
-            transferred.forEach((int chunk) -> environment
-                    .getWorkerLoads()
-                    .recordTransfer(query.manifestHash(), chunk, successorId, environment.getNanos()));
+
             startTasks(stage, Map.of(successorId, transferred));
         }
     }

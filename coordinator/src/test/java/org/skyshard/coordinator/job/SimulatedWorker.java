@@ -72,7 +72,8 @@ final class SimulatedWorker {
                 task.send(TaskEvent.newBuilder()
                         .setReturned(TaskEvent.ReturnedUnits.newBuilder()
                                 .setUnits(UnitSets.encode(chunks))
-                                .setSuccessorId(request.getSuccessorId())));
+                                .setSuccessorId(request.getSuccessorId())
+                                .setLasting(chunks.first() % 2 == 0)));
             }
         }
     }

@@ -105,16 +105,24 @@ public final class RunningTask implements FragmentContext {
         return TaskEvent.newBuilder().setPartial(partial);
     }
 
-    /** Gives units back to the owner: with a failure if they cannot run here, or with the worker that should run them. */
-    public void returnUnits(RoaringBitmap units, @Nullable SkyshardException failure, String successorId) {
-        TaskEvent.ReturnedUnits.Builder returned = TaskEvent.ReturnedUnits.newBuilder()
-                .setUnits(UnitSets.encode(units))
-                .setSuccessorId(successorId);
+    /** Gives units back to the owner, with a failure if they cannot run here. */
+    public void returnUnits(RoaringBitmap units, @Nullable SkyshardException failure) {
+        TaskEvent.ReturnedUnits.Builder returned =
+                TaskEvent.ReturnedUnits.newBuilder().setUnits(UnitSets.encode(units));
         if (failure != null) {
             reportFailure(failure);
             returned.setFailure(Failures.toMessage(failure));
         }
         sendEvent(TaskEvent.newBuilder().setReturned(returned));
+    }
+
+    /** Gives chunks back to the owner, for the worker that asked for them. */
+    public void yieldChunks(RoaringBitmap chunks, String successorId, boolean lasting) {
+        sendEvent(TaskEvent.newBuilder()
+                .setReturned(TaskEvent.ReturnedUnits.newBuilder()
+                        .setUnits(UnitSets.encode(chunks))
+                        .setSuccessorId(successorId)
+                        .setLasting(lasting)));
     }
 
     public void fail(Throwable cause) {

@@ -29,6 +29,8 @@ final class Convoy {
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MINIMUM_GATHERED_TASK_COUNT = 3;
     private static final int AVERAGED_VISIT_COUNT = 16;
+    /** Chunks differ in size, so only a visit that takes this multiple of the average raises the backlog before it ends. */
+    private static final double OVERDUE_VISIT_RATIO = 4;
 
     /** A shorter load does not wait for a disk, and costs little more than its handoff to a loader thread. */
     private static final long CACHED_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -188,7 +190,8 @@ final class Convoy {
                 .mapToInt(task -> task.pendingChunks.getCardinality())
                 .max()
                 .orElse(0);
-        return Math.round(pendingCount * Math.max(nanosPerVisit, (double) (System.nanoTime() - finishNanos)));
+        return Math.round(
+                pendingCount * Math.max(nanosPerVisit, (System.nanoTime() - finishNanos) / OVERDUE_VISIT_RATIO));
     }
 
     /**
@@ -198,7 +201,7 @@ final class Convoy {
     RoaringBitmap selectYieldedChunks(RoaringBitmap candidates, long successorBacklogNanos) {
         long backlogNanos = estimateBacklogNanos();
         RoaringBitmap yielded = new RoaringBitmap();
-        if (Backlogs.justifiesTransfer(backlogNanos, successorBacklogNanos)) {
+        if (Backlogs.justifiesTransfer(backlogNanos, successorBacklogNanos, tasks.size())) {
             RoaringBitmap pending = RoaringBitmap.or(
                     tasks.stream().map(task -> task.pendingChunks).iterator());
             double excessShare = 1 - (double) successorBacklogNanos / backlogNanos;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.ExecutionThreads;
@@ -85,8 +86,11 @@ public final class ConvoyScheduler implements AutoCloseable {
                 if (convoy.key.manifestHash().equals(request.getManifestHash())) {
                     RoaringBitmap chunks = convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos());
                     yielded.or(chunks);
+                    boolean lasting =
+                            Backlogs.isLasting(convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
                     for (ScanTask task : List.copyOf(convoy.tasks)) {
-                        yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId());
+                        yieldChunks(
+                                task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId(), lasting);
                     }
                 }
             }
@@ -96,13 +100,13 @@ public final class ConvoyScheduler implements AutoCloseable {
         return yielded.getCardinality();
     }
 
-    private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId) {
+    private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId, boolean lasting) {
         if (chunks.isEmpty()) {
             return;
         }
         task.pendingChunks.andNot(chunks);
         task.referenceCount.incrementAndGet();
-        lock.executeAfterRelease(() -> completer.returnChunks(task, chunks, null, successorId));
+        lock.executeAfterRelease(() -> completer.yieldChunks(task, chunks, successorId, lasting));
         if (task.pendingChunks.isEmpty()) {
             detach(task);
         }
@@ -301,7 +305,7 @@ public final class ConvoyScheduler implements AutoCloseable {
         if (failure != null) {
             for (OpenPartial rider : visit.riders) {
                 rider.task.referenceCount.incrementAndGet();
-                completer.returnChunks(rider.task, RoaringBitmap.bitmapOf(visit.chunk), failure, "");
+                completer.failChunk(rider.task, visit.chunk, failure);
             }
         }
 

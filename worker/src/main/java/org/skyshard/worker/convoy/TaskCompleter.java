@@ -2,7 +2,6 @@ package org.skyshard.worker.convoy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.FragmentInstance;
@@ -50,7 +49,7 @@ final class TaskCompleter {
         ScanTask task = partial.task;
         try {
             if (partial.invalid) {
-                task.running.returnUnits(partial.chunks, null, "");
+                task.running.returnUnits(partial.chunks, null);
             } else if (!task.running.isStopped() && !partial.chunks.isEmpty()) {
 
                 task.running.sendPartial(partial.writer, partial.chunks, partial.executionNanos.get());
@@ -63,8 +62,13 @@ final class TaskCompleter {
         }
     }
 
-    void returnChunks(ScanTask task, RoaringBitmap chunks, @Nullable SkyshardException failure, String successorId) {
-        task.running.returnUnits(chunks, failure, successorId);
+    void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId, boolean lasting) {
+        task.running.yieldChunks(chunks, successorId, lasting);
+        releaseReference(task);
+    }
+
+    void failChunk(ScanTask task, int chunk, SkyshardException failure) {
+        task.running.returnUnits(RoaringBitmap.bitmapOf(chunk), failure);
         releaseReference(task);
     }
 
