@@ -23,13 +23,12 @@ the scheduler or the job code.
 | finding | how | change |
 | --- | --- | --- |
 | One cross join blocked every other scan. A slice is not preempted, and the outlier rule measures only finished slices. A scan of 0.4 s was still waiting after 2 minutes. | `OverloadTest` | A task that uses 2 s of processor time within a slice restarts on a second set of threads. The other scan takes 2.8 s once, and 0.4 s afterwards. Scans on that second set can still delay each other. |
-| A copy of a result stayed forever on a worker that was down during a repair, because expiry deleted only on the listed holders. | Counting files during a run: 141 of 166 results had four copies. | The record keeps its former holders. No test covers this yet. |
+| A copy of a result stayed forever on a worker that was down during a repair, because expiry deleted only on the listed holders. | Counting files during a run: 141 of 166 results had four copies. | The record keeps its former holders (`ResultReplicaTest`). |
 | A metadata member with a full disk stayed a live process for 8 s after its fatal error. ZooKeeper called `System.exit` from the thread that the shutdown hook joins. | `NO_RECOVERY`, at the next fault | It halts at once. |
-| One slow clock could expire a new job: its destruction time came from the local clock before any comparison, or from the earlier of two. | Review; no run reproduced it. | It comes from the later middle clock, and a coordinator that has compared no clock yet refuses jobs. |
+| One slow clock could expire a new job: its destruction time came from the local clock before any comparison, or from the earlier of two. | Review; no run reproduced it. | It comes from the later middle clock, and a coordinator that has compared no clock yet refuses jobs (`ClusterClockTest`). |
 | A coordinator that inherited a share of the sweep trusted a worker whose restart the former sweeper had missed. | Review | Inherited jobs are verified. |
 
-Left as they are: the files of an attempt that did not commit stay until their job expires, and a damaged result replica is
-repaired by the periodic verification (30 minutes by default), not by the read that skips it.
+Left as it is: the files of an attempt that did not commit stay until their job expires.
 
 ## Mistakes in the test
 - DuckDB multiplied a REAL without widening it, so one template was "wrong" on every run. The template now casts.
@@ -49,7 +48,15 @@ that violation: the member met the same fatal error, and was down in time.
 
 That seed also gave the one open miss, a p99 of 2.3 s in 10 s. The quorum returned at 191.1 s and a member was partitioned
 at 191.8 s. One coordinator had not reconnected yet, tried that member twice, and reconnected at 198.4 s; its lookups
-waited, since its lease had expired. It takes two faults in a row. Trying members in parallel would probably remove it.
+waited, since its lease had expired. It takes two faults in a row. partitioned-coordinator.md has the fix.
+
+## Aiming crashes
+Random faults rarely hit a publish, which takes some 50 ms. Crash hooks in the product were rejected, and so was a proxy
+that parses ZooKeeper's packets. `ReleaseCrashTest` attaches a debugger, which counts the commits within one command.
+
+A load used to need its command again after a coordinator crash. Its request is now a metadata entry with an owner, as a
+job's is. It needs no epoch, because units are deterministic and two drivers only repeat work. For 45 s after its start a
+coordinator resumes no load whose workers are missing, since the load would repeat all their units.
 
 ## Limits
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with

@@ -149,9 +149,10 @@ class SharedScanTest {
 
     @Test
     void rerunsOnlyTheChunksOfAKilledWorker() throws IOException {
-        JsonNode before = readCounters();
         String id = submitScan(1);
         waitUntilAccepted(id, 0.5);
+        long acceptedCount = readProgress(id).get("completed_unit_count").asLong();
+        JsonNode before = readCounters();
         cluster.killNodes("worker-0");
         assertThat(readResult(id)).isEqualTo(expectedRows);
         JsonNode after = readCounters();
@@ -163,7 +164,7 @@ class SharedScanTest {
         JsonNode counters = readProgress(id).get("counters");
         assertThat(counters.path("rerun_chunks").asLong()).isBetween(1L, chunkCount / 3);
         assertThat(counters.path("revoked_chunks").asLong()).isZero();
-        assertThat(survivorExecutions).isLessThan(chunkCount);
+        assertThat(survivorExecutions).isLessThanOrEqualTo(chunkCount - acceptedCount);
     }
 
     @Test

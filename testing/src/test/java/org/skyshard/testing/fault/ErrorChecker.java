@@ -110,7 +110,8 @@ final class ErrorChecker {
         return request.operation() == Request.Operation.QUERY
                 ? code.equals(Reply.BROKEN_TRANSFER)
                         && (fault.affectsRole(NodeRole.WORKER)
-                                || fault.nodeIds().contains("coordinator-" + request.coordinatorIndex()))
+                                || (fault.requiresRerouting()
+                                        && fault.nodeIds().contains("coordinator-" + request.coordinatorIndex())))
                 : code.equals("UNAVAILABLE") && fault.affectsRole(NodeRole.METADATA);
     }
 

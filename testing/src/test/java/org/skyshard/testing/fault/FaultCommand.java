@@ -83,6 +83,8 @@ public final class FaultCommand {
                     List<Fault.Kind> kinds,
             @Option(names = "--roles", split = ",", defaultValue = "WORKER,WORKER,COORDINATOR,METADATA")
                     List<NodeRole> roles,
+            @Option(names = "--duration-factor", defaultValue = "1", description = "Multiplies each fault's duration.")
+                    int durationFactor,
             @Option(names = "--set", description = "A setting for all nodes.") Map<String, String> extraSettings,
             @Mixin LoadSettings settings)
             throws Exception {
@@ -101,7 +103,7 @@ public final class FaultCommand {
                 clusterSettings,
                 settings,
                 sandbox,
-                injector -> injector.planSteps(faultCount, kinds, roles),
+                injector -> injector.planSteps(faultCount, kinds, roles, durationFactor),
                 Duration.ofSeconds(seconds));
         return checkRecord(directory, false);
     }

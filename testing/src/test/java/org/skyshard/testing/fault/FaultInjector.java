@@ -40,7 +40,7 @@ final class FaultInjector {
         this.random = new Random(seed);
     }
 
-    List<Step> planSteps(int stepCount, List<Fault.Kind> kinds, List<NodeRole> roles) {
+    List<Step> planSteps(int stepCount, List<Fault.Kind> kinds, List<NodeRole> roles, int durationFactor) {
         List<Step> steps = new ArrayList<>();
         while (steps.size() < stepCount) {
             Fault.Kind kind = kinds.get(random.nextInt(kinds.size()));
@@ -62,8 +62,8 @@ final class FaultInjector {
             steps.add(new Step(
                     kind,
                     nodeIds,
-                    Duration.ofMillis(
-                            random.nextInt(3) == 0 ? random.nextInt(8000, 20_000) : random.nextInt(500, 5000))));
+                    Duration.ofMillis(random.nextInt(3) == 0 ? random.nextInt(8000, 20_000) : random.nextInt(500, 5000))
+                            .multipliedBy(durationFactor)));
         }
         return steps;
     }
