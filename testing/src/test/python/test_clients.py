@@ -89,6 +89,14 @@ class ClientTest(unittest.TestCase):
         self.assertIn("dr1.object", [table.name for table in TapPlus(url=TAP_URL).load_tables()])
         self.assertEqual(len(TapPlus(url=TAP_URL).load_table("labels.label").columns), len(columns))
 
+    def test_uploaded_text_is_char_only_while_it_is_ascii(self):
+        upload = Table({"plain": ["a", "bc"], "greek": ["α", "b"]})
+        for run_query in (service.run_sync, service.run_async):
+            result = run_query("SELECT plain, greek, plain AS mixed FROM TAP_UPLOAD.t UNION ALL SELECT '', 'c', 'β' ORDER BY 1",
+                               uploads={"t": upload})
+            self.assertEqual([field.datatype for field in result.fielddescs], ["char", "unicodeChar", "unicodeChar"])
+            self.assertEqual([tuple(row) for row in result.to_table()], [("", "c", "β"), ("a", "α", "a"), ("bc", "b", "bc")])
+
     def test_upload_by_url_is_refused(self):
         job = service.submit_job("SELECT TOP 1 object_id FROM object").run().wait()
         with self.assertRaisesRegex(Exception, "does not fetch URLs"):

@@ -25,6 +25,7 @@ public final class StoredTables {
                         .setUnit(column.unit())
                         .setUcd(column.ucd())
                         .setDescription(column.description())
+                        .setUploaded(column.uploaded())
                         .build())
                 .toList();
     }
@@ -36,7 +37,8 @@ public final class StoredTables {
                         DataType.valueOf(column.getType()),
                         column.getUnit(),
                         column.getUcd(),
-                        column.getDescription()))
+                        column.getDescription(),
+                        column.getUploaded()))
                 .toList();
     }
 

@@ -17,7 +17,8 @@ public record VoTableType(
             case BIGINT, DECIMAL -> new VoTableType("long", null, null);
             case REAL -> new VoTableType("float", null, null);
             case DOUBLE -> new VoTableType("double", null, null);
-            case VARCHAR, BINARY -> new VoTableType("unicodeChar", "*", null);
+            case VARCHAR -> new VoTableType("unicodeChar", "*", null);
+            case BINARY -> new VoTableType("char", "*", null);
             case TIMESTAMP -> new VoTableType("char", "*", "timestamp");
         };
     }

@@ -36,7 +36,8 @@ public record Field(
     }
 
     public Field withName(String name) {
-        ColumnSchema renamed = new ColumnSchema(name, schema.type(), schema.unit(), schema.ucd(), schema.description());
+        ColumnSchema renamed = new ColumnSchema(
+                name, schema.type(), schema.unit(), schema.ucd(), schema.description(), schema.uploaded());
         return new Field(qualifier, renamed, column, geometry, qualifiedOnly);
     }
 
@@ -46,7 +47,12 @@ public record Field(
 
     Field withColumn(Column newColumn, @Nullable Geometry newGeometry) {
         ColumnSchema retyped = new ColumnSchema(
-                schema.name(), getDataType(newColumn), schema.unit(), schema.ucd(), schema.description());
+                schema.name(),
+                getDataType(newColumn),
+                schema.unit(),
+                schema.ucd(),
+                schema.description(),
+                schema.uploaded());
         return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly);
     }
 

@@ -5,6 +5,7 @@ import java.util.Base64;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 
 /** Writes a VOTable in the BINARY2 serialization: {@link Binary2Rows} in Base64. */
 final class Binary2Encoder implements ResultEncoder {
@@ -22,7 +23,7 @@ final class Binary2Encoder implements ResultEncoder {
 
     Binary2Encoder(QueryResult result, OutputBuffer output) {
         this.output = output;
-        types = OutputTypes.resolveDecimals(result);
+        types = OutputTypes.resolveVoTableTypes(result);
         overflow = result.isOverflow();
         output.appendText(VoTableDocument.formatHeader(result, types) + "<BINARY2>\n<STREAM encoding=\"base64\">\n");
     }

@@ -48,7 +48,7 @@ final class Binary2Rows {
         for (int column = 0; column < vectors.length; column++) {
             setNullFlags(vectors[column], column, firstRow, rowCount);
             if (vectors[column] instanceof BytesColumn strings) {
-                boolean wide = types.get(column) != DataType.TIMESTAMP;
+                boolean wide = types.get(column) == DataType.VARCHAR;
                 for (int index = 0; index < rowCount; index++) {
                     positions[index] += putString(strings, firstRow + index, wide, positions[index] + fixedOffset);
                 }
@@ -69,7 +69,7 @@ final class Binary2Rows {
         for (int column = 0; column < vectors.length; column++) {
             if (vectors[column] instanceof BytesColumn strings) {
                 fixedBytes += Integer.BYTES;
-                int unitBytes = types.get(column) == DataType.TIMESTAMP ? 1 : 2;
+                int unitBytes = types.get(column) == DataType.VARCHAR ? 2 : 1;
                 for (int index = 0; index < rowCount; index++) {
                     positions[index] += unitBytes * countUtf16Units(strings, firstRow + index);
                 }

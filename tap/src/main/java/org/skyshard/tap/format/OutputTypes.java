@@ -8,6 +8,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
@@ -29,6 +30,31 @@ final class OutputTypes {
             forEachBatch(result, batch -> {
                 for (int index = 0; index < types.size(); index++) {
                     if (batch.getColumn(index) instanceof DecimalColumn column && !fitsLong(column, batch.rowCount())) {
+                        types.set(index, DataType.VARCHAR);
+                    }
+                }
+            });
+        }
+        return types;
+    }
+
+    /**
+     * As {@link #resolveDecimals}, with BINARY, which is written as VOTable's {@code char}, for uploaded text that is all
+     * ASCII. A client then gets back the datatype that it sent.
+     */
+    static List<DataType> resolveVoTableTypes(QueryResult result) {
+        List<DataType> types = resolveDecimals(result);
+        for (int index = 0; index < types.size(); index++) {
+            ColumnSchema column = result.getColumns().get(index);
+            if (column.uploaded() && column.type() == DataType.VARCHAR) {
+                types.set(index, DataType.BINARY);
+            }
+        }
+        if (types.contains(DataType.BINARY)) {
+            forEachBatch(result, batch -> {
+                for (int index = 0; index < types.size(); index++) {
+                    if (types.get(index) == DataType.BINARY
+                            && !isAscii((BytesColumn) batch.getColumn(index), batch.rowCount())) {
                         types.set(index, DataType.VARCHAR);
                     }
                 }
@@ -72,6 +98,21 @@ final class OutputTypes {
         for (int row = 0; row < rowCount; row++) {
             if (!column.isNull(row) && column.high()[row] != column.low()[row] >> 63) {
                 return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isAscii(BytesColumn column, int rowCount) {
+        BytesDictionary dictionary = column.dictionary();
+        for (int row = 0; row < rowCount; row++) {
+            if (!column.isNull(row)) {
+                int code = column.codes()[row];
+                for (int index = dictionary.offsets()[code]; index < dictionary.offsets()[code + 1]; index++) {
+                    if (dictionary.data()[index] < 0) {
+                        return false;
+                    }
+                }
             }
         }
         return true;

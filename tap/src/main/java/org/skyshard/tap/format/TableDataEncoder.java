@@ -8,6 +8,7 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 
 /** Writes a VOTable in the TABLEDATA serialization, where an empty cell is NULL. */
 final class TableDataEncoder implements ResultEncoder {
@@ -21,7 +22,7 @@ final class TableDataEncoder implements ResultEncoder {
 
     TableDataEncoder(QueryResult result, OutputBuffer output) {
         this.output = output;
-        types = OutputTypes.resolveDecimals(result);
+        types = OutputTypes.resolveVoTableTypes(result);
         overflow = result.isOverflow();
         output.appendText(VoTableDocument.formatHeader(result, types) + "<TABLEDATA>\n");
     }

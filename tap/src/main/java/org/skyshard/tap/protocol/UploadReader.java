@@ -18,6 +18,7 @@ import org.eclipse.jetty.io.Content;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
@@ -104,7 +105,10 @@ public final class UploadReader implements AutoCloseable {
             }
             TableFiles.Table file = readTable(call, fields[0], fields[1], byteLimit - byteCount);
             byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
-            tables.add(AttachedTables.createTable("TAP_UPLOAD." + fields[0], file.columns(), file.batches()));
+            tables.add(AttachedTables.createTable(
+                    "TAP_UPLOAD." + fields[0],
+                    file.columns().stream().map(ColumnSchema::markUploaded).toList(),
+                    file.batches()));
             rowCount += tables.getLast().schema().rowCount();
             if (rowCount > maxRows) {
                 throw new SkyshardException(

@@ -57,7 +57,7 @@ class TapClientsTest {
         // taplint exits with status 0 whatever it finds. Stage LOC fails on any service without an observing plan.
         assertThat(programs.runStilts("taplint", "tapurl=" + url + "/tap", "report=EWF", "stages=-LOC")
                         .getSuccessfulOutput())
-                .containsPattern("Totals: Errors: 0; Warnings: \\d+; Failures: 0");
+                .contains("Totals: Errors: 0; Warnings: 0; Failures: 0");
     }
 
     @Test
