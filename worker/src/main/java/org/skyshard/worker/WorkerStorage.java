@@ -130,12 +130,26 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
                 TableSchema table = manifest.getSchema().getTable(entry.getKey());
                 byteCount += (double) manifest.getRowCount(chunk, table.name())
                         / Math.max(1, table.rowCount())
-                        * entry.getValue().stream()
-                                .mapToLong(
-                                        column -> table.statistics().get(column).byteCount())
-                                .sum();
+                        * sumColumnBytes(table, entry.getValue());
             }
             return Math.round(byteCount);
+        }
+
+        @Override
+        public double getBytesPerRow(String sliceTable, ColumnSet columns) {
+            return columns.chunkColumns().entrySet().stream()
+                            .mapToDouble(entry ->
+                                    sumColumnBytes(manifest.getSchema().getTable(entry.getKey()), entry.getValue()))
+                            .sum()
+                    / Math.max(1, manifest.getSchema().getTable(sliceTable).rowCount());
+        }
+
+        private static long sumColumnBytes(TableSchema table, BitSet columns) {
+            long byteCount = 0;
+            for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+                byteCount += table.statistics().get(column).byteCount();
+            }
+            return byteCount;
         }
 
         @Override

@@ -26,8 +26,7 @@ final class ChunkVisit {
         this.convoy = convoy;
         this.chunk = chunk;
         this.riders = riders;
-        this.columns = ColumnSet.createEmpty();
-        riders.forEach(rider -> columns.addAll(rider.task.columns));
+        this.columns = riders.size() == 1 ? riders.getFirst().task.columns : ColumnSet.unite(riders);
         this.byteCount = getLoader().getByteCount(chunk, columns);
     }
 

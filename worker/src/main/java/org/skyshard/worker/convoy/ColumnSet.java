@@ -2,6 +2,7 @@ package org.skyshard.worker.convoy;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
@@ -9,7 +10,7 @@ import org.skyshard.plan.Stages;
 
 /** The column indexes, by table, that one or more stages read from a chunk and from its overlap. */
 public record ColumnSet(Map<String, BitSet> chunkColumns, Map<String, BitSet> overlapColumns) {
-    static ColumnSet createEmpty() {
+    private static ColumnSet createEmpty() {
         return new ColumnSet(new HashMap<>(), new HashMap<>());
     }
 
@@ -26,7 +27,13 @@ public record ColumnSet(Map<String, BitSet> chunkColumns, Map<String, BitSet> ov
         return columns;
     }
 
-    void addAll(ColumnSet other) {
+    static ColumnSet unite(List<OpenPartial> riders) {
+        ColumnSet union = createEmpty();
+        riders.forEach(rider -> union.addAll(rider.task.columns));
+        return union;
+    }
+
+    private void addAll(ColumnSet other) {
         other.chunkColumns.forEach(
                 (table, columns) -> getColumns(chunkColumns, table).or(columns));
         other.overlapColumns.forEach(

@@ -18,11 +18,8 @@ import org.skyshard.executor.SharedScan;
  * finishes within one revolution. Guarded by the scheduler's lock.
  */
 final class Convoy {
-    /** A task is an outlier if it costs this multiple of the median task, and this share of all tasks together. */
-    private static final double OUTLIER_COST_RATIO = 12;
-
-    private static final double OUTLIER_COST_SHARE = 0.4;
-    private static final long OUTLIER_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+    private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MINIMUM_PACED_TASK_COUNT = 8;
     /** A new convoy reads nothing more while tasks keep arriving at shorter intervals than this, up to a maximum. */
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
@@ -65,6 +62,7 @@ final class Convoy {
     private int finishedVisitCount;
     private final long creationNanos = System.nanoTime();
     private long arrivalNanos;
+    private long reviewNanos = creationNanos;
 
     Convoy(Key key, ConvoySettings settings) {
         this.settings = settings;
@@ -128,8 +126,15 @@ final class Convoy {
         int selected = (int) (chunk == Long.MAX_VALUE ? firstChunk : chunk);
         nextChunk = selected + 1;
         List<OpenPartial> riders = new ArrayList<>();
+
+        boolean anyDue = false;
         for (ScanTask task : tasks) {
-            if (task.pendingChunks.contains(selected)) {
+            task.visitCredit += 1.0 / task.revolutionCount;
+            anyDue |= task.isDue() && task.pendingChunks.contains(selected);
+        }
+        for (ScanTask task : tasks) {
+            if ((!anyDue || task.isDue()) && task.pendingChunks.contains(selected)) {
+                task.visitCredit = Math.max(-4, task.visitCredit - 1);
                 riders.add(task.beginChunk(selected, sharedScans.length));
             }
         }
@@ -160,28 +165,23 @@ final class Convoy {
         finishNanos = nanos;
     }
 
-    /** Returns the task that is so expensive that it holds the others back, if there is one. */
+    /** Reconsiders the tasks' costs if that is due, and returns the task to split off, if any. */
     @Nullable
-    ScanTask findOutlier() {
-        List<ScanTask> measured = tasks.stream()
-                .filter(task -> task.visitedRowCount > 0)
-                .sorted(Comparator.comparingDouble(ScanTask::getNanosPerRow))
-                .toList();
-        if (measured.size() < 2) {
+    ScanTask reviewCosts() {
+        if (finishNanos - reviewNanos < REVIEW_INTERVAL_NANOS) {
             return null;
         }
-        ScanTask costliest = measured.getLast();
-        double cost = costliest.getNanosPerRow();
-        boolean outlier = costliest.executionNanos > OUTLIER_SAMPLE_NANOS
-                && cost
-                        > OUTLIER_COST_RATIO
-                                * measured.get((measured.size() - 1) / 2).getNanosPerRow()
-                && cost
-                        > OUTLIER_COST_SHARE
-                                * measured.stream()
-                                        .mapToDouble(ScanTask::getNanosPerRow)
-                                        .sum();
-        return outlier ? costliest : null;
+        reviewNanos = finishNanos;
+        CostPolicy policy = new CostPolicy(tasks);
+        if (nanosPerLoad < CACHED_LOAD_NANOS
+                && tasks.size() >= MINIMUM_PACED_TASK_COUNT
+                && arrivalNanos - creationNanos > MAXIMUM_GATHERING_NANOS
+                && key.readsChildren()) {
+            policy.assignRevolutions();
+        } else {
+            tasks.forEach(task -> task.revolutionCount = 1);
+        }
+        return policy.findOutlier();
     }
 
     /** Returns the time that the pending chunks take at the recent rate. */

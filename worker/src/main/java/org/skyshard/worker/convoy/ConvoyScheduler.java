@@ -331,8 +331,8 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private void splitOffOutlier(Convoy convoy) {
         Convoy.Key key = convoy.key;
-        ScanTask outlier = key.tier() < MAXIMUM_TIER ? convoy.findOutlier() : null;
-        if (outlier != null) {
+        ScanTask outlier = convoy.reviewCosts();
+        if (outlier != null && key.tier() < MAXIMUM_TIER) {
             counters.outlierTasks().increment();
             convoy.tasks.remove(outlier);
             joinConvoy(
