@@ -135,15 +135,6 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
             return Math.round(byteCount);
         }
 
-        @Override
-        public double getBytesPerRow(String sliceTable, ColumnSet columns) {
-            return columns.chunkColumns().entrySet().stream()
-                            .mapToDouble(entry ->
-                                    sumColumnBytes(manifest.getSchema().getTable(entry.getKey()), entry.getValue()))
-                            .sum()
-                    / Math.max(1, manifest.getSchema().getTable(sliceTable).rowCount());
-        }
-
         private static long sumColumnBytes(TableSchema table, BitSet columns) {
             long byteCount = 0;
             for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {

@@ -9,9 +9,6 @@ public interface ChunkLoader {
     /** Returns the memory that loading these columns of the chunk takes. */
     long getByteCount(int chunk, ColumnSet columns);
 
-    /** Returns the mean size of these columns for each row of the partitioned table. */
-    double getBytesPerRow(String sliceTable, ColumnSet columns);
-
     /** Reads and verifies the columns, and divides the chunk into slices of the partitioned table. */
     LoadedChunk load(int chunk, String sliceTable, ColumnSet columns);
 

@@ -19,7 +19,7 @@ import org.skyshard.executor.SharedScan;
  */
 final class Convoy {
     private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final int MINIMUM_PACED_TASK_COUNT = 8;
+
     /** A new convoy reads nothing more while tasks keep arriving at shorter intervals than this, up to a maximum. */
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
@@ -127,14 +127,8 @@ final class Convoy {
         nextChunk = selected + 1;
         List<OpenPartial> riders = new ArrayList<>();
 
-        boolean anyDue = false;
         for (ScanTask task : tasks) {
-            task.visitCredit += 1.0 / task.revolutionCount;
-            anyDue |= task.isDue() && task.pendingChunks.contains(selected);
-        }
-        for (ScanTask task : tasks) {
-            if ((!anyDue || task.isDue()) && task.pendingChunks.contains(selected)) {
-                task.visitCredit = Math.max(-4, task.visitCredit - 1);
+            if (task.pendingChunks.contains(selected)) {
                 riders.add(task.beginChunk(selected, sharedScans.length));
             }
         }
@@ -165,23 +159,14 @@ final class Convoy {
         finishNanos = nanos;
     }
 
-    /** Reconsiders the tasks' costs if that is due, and returns the task to split off, if any. */
+    /** Returns the task to split off, if any. Only the first call in each review interval compares the costs. */
     @Nullable
-    ScanTask reviewCosts() {
+    ScanTask findOutlier() {
         if (finishNanos - reviewNanos < REVIEW_INTERVAL_NANOS) {
             return null;
         }
         reviewNanos = finishNanos;
-        CostPolicy policy = new CostPolicy(tasks);
-        if (nanosPerLoad < CACHED_LOAD_NANOS
-                && tasks.size() >= MINIMUM_PACED_TASK_COUNT
-                && arrivalNanos - creationNanos > MAXIMUM_GATHERING_NANOS
-                && key.readsChildren()) {
-            policy.assignRevolutions();
-        } else {
-            tasks.forEach(task -> task.revolutionCount = 1);
-        }
-        return policy.findOutlier();
+        return Outliers.findOutlier(tasks);
     }
 
     /** Returns the time that the pending chunks take at the recent rate. */

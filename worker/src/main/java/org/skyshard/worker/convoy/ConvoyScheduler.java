@@ -331,7 +331,7 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private void splitOffOutlier(Convoy convoy) {
         Convoy.Key key = convoy.key;
-        ScanTask outlier = convoy.reviewCosts();
+        ScanTask outlier = convoy.findOutlier();
         if (outlier != null && key.tier() < MAXIMUM_TIER) {
             counters.outlierTasks().increment();
             convoy.tasks.remove(outlier);

@@ -27,11 +27,6 @@ final class ScanTask {
     @Nullable
     Convoy convoy;
 
-    final double bytesPerRow;
-    /** The task rides one in this many visits, and so needs this many revolutions. */
-    int revolutionCount = 1;
-
-    double visitCredit;
     long executionNanos;
     long visitedRowCount;
     private final long startNanos = System.nanoTime();
@@ -45,11 +40,6 @@ final class ScanTask {
         this.pendingChunks = running.getUnits();
         this.fragment = fragment;
         this.loader = loader;
-        this.bytesPerRow = loader.getBytesPerRow(stage.getSliceTable(), columns);
-    }
-
-    boolean isDue() {
-        return revolutionCount == 1 || visitCredit > 0;
     }
 
     /** Moves a pending chunk into the open partial, which it returns. */

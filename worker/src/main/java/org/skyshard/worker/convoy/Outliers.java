@@ -6,26 +6,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a convoy's expensive tasks from holding its cheap ones back. See journal/convoy-policy.md. */
-final class CostPolicy {
+final class Outliers {
     /** A task is an outlier if it costs this multiple of the median task, and this share of all tasks together. */
     private static final double OUTLIER_COST_RATIO = 12;
 
     private static final double OUTLIER_COST_SHARE = 0.4;
     private static final long OUTLIER_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
-    /** The measured tasks, cheapest first. */
-    private final List<ScanTask> tasks;
+    private Outliers() {}
 
-    CostPolicy(List<ScanTask> tasks) {
-        this.tasks = tasks.stream()
+    /** Returns the task that is so expensive that it needs a convoy of its own, if there is one. */
+    static @Nullable ScanTask findOutlier(List<ScanTask> riders) {
+        List<ScanTask> tasks = riders.stream()
                 .filter(task -> task.visitedRowCount > 0)
                 .sorted(Comparator.comparingDouble(ScanTask::getNanosPerRow))
                 .toList();
-    }
-
-    /** Returns the task that is so expensive that it needs a convoy of its own, if there is one. */
-    @Nullable
-    ScanTask findOutlier() {
         if (tasks.size() < 2) {
             return null;
         }
@@ -39,21 +34,5 @@ final class CostPolicy {
                                         .mapToDouble(ScanTask::getNanosPerRow)
                                         .sum();
         return outlier ? costliest : null;
-    }
-
-    /** Makes each task's number of revolutions proportional to the time that it would take alone. */
-    void assignRevolutions() {
-        double[] costs = tasks.stream()
-                .mapToDouble(CostPolicy::estimateLoneNanosPerRow)
-                .sorted()
-                .toArray();
-        for (ScanTask task : tasks) {
-            double ratio = estimateLoneNanosPerRow(task) / costs[(int) (costs.length * 0.15)];
-            task.revolutionCount = Math.clamp((long) (ratio + 0.4), 1, 8);
-        }
-    }
-
-    private static double estimateLoneNanosPerRow(ScanTask task) {
-        return task.getNanosPerRow() + 0.3 * task.bytesPerRow;
     }
 }
