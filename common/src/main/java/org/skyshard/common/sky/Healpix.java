@@ -17,6 +17,9 @@ public final class Healpix {
     /** The cell radius times 2^order rises with the order toward 61.25 degrees. */
     private static final double SCALED_CELL_RADIUS = 61.3;
 
+    /** In sides of a base cell, x and y change by at most 1/90 for each degree of ra, and by 0.0214 for each of dec. */
+    private static final double MINIMUM_SIDE_DEGREES = 30;
+
     private Healpix() {}
 
     public static long getCellCount(int order) {
@@ -34,6 +37,18 @@ public final class Healpix {
         double z = DegreeMath.sin(dec);
         long index = Math.abs(z) <= 2.0 / 3 ? getEquatorialIndex(quadrants, z) : getPolarIndex(quadrants, dec);
         return index >>> (2 * (MAX_ORDER - order));
+    }
+
+    /**
+     * Returns a number of degrees such that a position of an order-29 cell stays in its cell of the order when its ra and
+     * its dec each change by less. It is not positive next to an edge.
+     */
+    public static double getEdgeMargin(int order, long finestCell) {
+        int lastOffset = (1 << (MAX_ORDER - order)) - 1;
+        int x = (int) Long.compress(finestCell, EVEN_BITS) & lastOffset;
+        int y = (int) Long.compress(finestCell, EVEN_BITS << 1) & lastOffset;
+        return (Math.min(Math.min(x, lastOffset - x), Math.min(y, lastOffset - y)) - 1)
+                * (MINIMUM_SIDE_DEGREES / MAX_SIDE);
     }
 
     private static long getEquatorialIndex(double quadrants, double z) {

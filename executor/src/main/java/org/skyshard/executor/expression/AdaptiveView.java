@@ -17,7 +17,7 @@ public final class AdaptiveView {
     /** A smaller batch does not repay copying the view's nodes. */
     private static final int MINIMUM_ROW_COUNT = 256;
 
-    private static final double CHEAP_CONJUNCT_NANOS = 0.6;
+    private static final double CHEAP_CONJUNCT_NANOS = 0.65;
     private static final double GATHER_NANOS = 0.12;
     private static final double MAXIMUM_FRACTION = 0.5;
 

@@ -20,7 +20,7 @@ final class Arithmetic {
     /** {@code value + constant}, {@code value * constant}, {@code value / constant}, or {@code constant - value}. */
     record WithConstant(Function function, double constant) {}
 
-    private record ConstantDividend(double constant) {}
+    record ConstantDividend(double constant) {}
 
     /** Takes one or two operands, which are BIGINT, DECIMAL or DOUBLE. */
     static Node create(Function function, Node... operands) {
@@ -58,6 +58,10 @@ final class Arithmetic {
             if (function == Function.POWER && constant == 2) {
                 return createFloating(Function.MULTIPLY, new Node[] {left, left});
             }
+            if (function == Function.POWER && constant == 0.5) {
+                return graph.applyOperation(
+                        new WithConstant(function, constant), DoubleKernels.createHalfPower(), left);
+            }
             WithConstant form = function == Function.SUBTRACT
                     ? new WithConstant(Function.ADD, -constant)
                     : new WithConstant(function, constant);
@@ -72,6 +76,9 @@ final class Arithmetic {
             }
             if (function == Function.ADD || function == Function.MULTIPLY) {
                 return createFloating(function, new Node[] {right, left});
+            }
+            if (function == Function.POWER) {
+                return graph.applyOperation(function, DoubleKernels.createPowerOfConstant(), operands);
             }
             if (function == Function.DIVIDE) {
                 return graph.applyOperation(

@@ -136,7 +136,7 @@ final class CompactGraph {
     }
 
     private Node gatherValues(Node source) {
-        return createGather(source, () -> source.evaluate(sourceGraph.getAvailableRows()), sourceRows);
+        return createGather(source, () -> source.evaluate(input.sourceSelection), sourceRows);
     }
 
     /** Reads the parent's vector through the parent row indexes, which all queries share, without expanding it. */

@@ -23,6 +23,7 @@ public final class ExpressionCompiler {
     /** Conditions compile an operand once for TRUE and once for FALSE, which nesting would make exponential. */
     private final IdentityHashMap<Expression, Node> compiledCalls = new IdentityHashMap<>(4);
 
+    private @Nullable PrecomputedColumns precomputedColumns;
     private @Nullable ParentMapping parentMapping;
     private @Nullable ExpressionCompiler parentCompiler;
 
@@ -36,9 +37,11 @@ public final class ExpressionCompiler {
         this(graph, graph::getInputNode);
     }
 
-    /** Resolves column references to the given nodes of the graph. */
-    public ExpressionCompiler(ExpressionGraph graph, List<Node> columns) {
+    /** Resolves column references to the given nodes of the graph, and precomputes functions if given a cache for them. */
+    public ExpressionCompiler(
+            ExpressionGraph graph, List<Node> columns, @Nullable PrecomputedColumns precomputedColumns) {
         this(graph, (index, _) -> columns.get(index));
+        this.precomputedColumns = precomputedColumns;
         for (Node column : columns) {
             if (column instanceof ParentNode parent) {
                 parentMapping = parent.mapping;
@@ -64,6 +67,7 @@ public final class ExpressionCompiler {
                 if (node == null) {
                     node = compileOnParent(expression, ExpressionCompiler::compileValue);
                     node = node != null ? node : Conversions.createCast(compileCall(expression, type), type);
+                    node = precomputedColumns == null ? node : precomputedColumns.replaceFunction(node);
                     compiledCalls.put(expression, node);
                 }
                 yield node;

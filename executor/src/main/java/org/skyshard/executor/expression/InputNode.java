@@ -7,10 +7,14 @@ import org.skyshard.executor.operator.Selection;
 
 /** A column of the graph's input batch. */
 final class InputNode extends Node {
-    /** Columns that a filter reads first are decoded for every batch; the others only if rows survive. */
-    private static final double DECODE_NANOS = 0.001;
+    /** Makes a request for under 7% of the rows decode only those. It hardly affects the order of conjuncts. */
+    private static final double DECODE_NANOS = 0.04;
+
+    /** After reading one batch twice, this many reads are of whole batches. */
+    private static final int DENSE_READ_COUNT = 64;
 
     final int columnIndex;
+    private int denseReadCount;
 
     InputNode(ExpressionGraph graph, int columnIndex, DataType type) {
         super(graph, columnIndex, type, new Node[0], DECODE_NANOS, false);
@@ -19,6 +23,10 @@ final class InputNode extends Node {
 
     @Override
     ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+        denseReadCount = previous != null ? DENSE_READ_COUNT : Math.max(0, denseReadCount - 1);
+        if (denseReadCount == 0 && rows.getCount() < graph.getAvailableRows().getCount()) {
+            return graph.getInput().getColumn(columnIndex, rows);
+        }
         markComplete();
         return graph.getInput().getColumn(columnIndex);
     }

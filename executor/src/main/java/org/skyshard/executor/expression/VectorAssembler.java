@@ -31,6 +31,7 @@ final class VectorAssembler {
     private final VectorBuffer buffer;
     private final DictionaryUnion dictionaries;
     private int rowCount;
+    private boolean isEmpty;
     private long @Nullable [] nulls;
     private long[] decimalHigh = NO_LONGS;
     private int[] codes = NO_CODES;
@@ -45,6 +46,7 @@ final class VectorAssembler {
     /** In the first assembly of a batch, INTEGER rows start as -1, which is a valid argument to a row lookup. */
     void begin(int batchRowCount, boolean isFirst) {
         rowCount = batchRowCount;
+        isEmpty = isFirst;
         nulls = null;
         if (type == DataType.VARCHAR || type == DataType.BINARY) {
             codes = isFirst ? buffer.getInts(rowCount) : new int[rowCount];
@@ -64,7 +66,18 @@ final class VectorAssembler {
             return;
         }
         long[] mask = rows.getBitmap();
+        boolean copiesAllRows = isEmpty;
+        isEmpty = false;
         switch (source) {
+            case DoubleColumn(double[] values)
+            when copiesAllRows -> System.arraycopy(values, 0, buffer.getDoubles(rowCount), 0, rowCount);
+            case FloatColumn(float[] values)
+            when copiesAllRows -> System.arraycopy(values, 0, buffer.getFloats(rowCount), 0, rowCount);
+            case LongColumn(long[] values, long[] sourceNulls)
+            when copiesAllRows -> {
+                System.arraycopy(values, 0, buffer.getLongs(rowCount), 0, rowCount);
+                moveNulls(sourceNulls, false, rows);
+            }
             case DoubleColumn(double[] values) ->
                 BlendKernels.blendRows(values, mask, rowCount, buffer.getDoubles(rowCount));
             case FloatColumn(float[] values) ->
@@ -99,6 +112,7 @@ final class VectorAssembler {
     }
 
     private void moveRows(ColumnVector source, int @Nullable [] sourceRows, Selection rows) {
+        isEmpty = false;
         int[] targetRows = rows.getRows();
         int count = rows.getCount();
         boolean isCompact = sourceRows == null;

@@ -79,9 +79,17 @@ public final class TableRowBatch implements RowBatch {
 
     @Override
     public ColumnVector getColumn(int index) {
+        return getColumn(index, allRows);
+    }
+
+    @Override
+    public ColumnVector getColumn(int index, Selection rows) {
         long startNanos = System.nanoTime();
         try {
-            return getReader(index).read(firstRow, getRowCount());
+            ColumnReader reader = getReader(index);
+            return rows.getCount() == getRowCount()
+                    ? reader.read(firstRow, getRowCount())
+                    : reader.readRows(firstRow, getRowCount(), rows.getRows(), rows.getCount());
         } catch (RuntimeException exception) {
             failure = exception;
             throw exception;

@@ -7,17 +7,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.expression.Conditions;
 import org.skyshard.executor.expression.Conversions;
 import org.skyshard.executor.expression.ExpressionCompiler;
 import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.LookupColumn;
 import org.skyshard.executor.expression.Node;
 import org.skyshard.executor.expression.ParentMapping;
 import org.skyshard.executor.expression.RowTests;
 import org.skyshard.executor.expression.RowView;
-import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Join;
@@ -65,7 +63,7 @@ final class ViewCompiler {
         if (join != null) {
             return compileJoin(node, join, inputs, conjuncts);
         }
-        ExpressionCompiler compiler = new ExpressionCompiler(graph, inputs);
+        ExpressionCompiler compiler = new ExpressionCompiler(graph, inputs, plan.getPrecomputedColumns());
         if (node.hasFilter()) {
             conjuncts.add(compiler.compileCondition(node.getFilter().getCondition()));
             return inputs;
@@ -107,7 +105,8 @@ final class ViewCompiler {
         List<Node> columns = new ArrayList<>(left);
         columns.addAll(right);
         if (join.hasCondition()) {
-            matchConjuncts.add(new ExpressionCompiler(graph, columns).compileCondition(join.getCondition()));
+            matchConjuncts.add(new ExpressionCompiler(graph, columns, plan.getPrecomputedColumns())
+                    .compileCondition(join.getCondition()));
         }
         Node matches = Conditions.createAnd(graph, matchConjuncts);
         if (join.getType() != JoinType.LEFT) {
@@ -145,11 +144,7 @@ final class ViewCompiler {
         List<Node> columns = new ArrayList<>();
         for (ColumnVector column : dimension.columns()) {
             DataType type = PlanTypes.toDataType(scan.getOutputTypes(columns.size()));
-            Kernel kernel = (arguments, rowCount, output) -> {
-                Prefetch.loadVector(column, rowCount);
-                return output.gatherRows(column, ((IntColumn) arguments[0]).values(), rowCount);
-            };
-            columns.add(graph.applyOperation(column, new Operation(kernel, type, Operation.SCALAR_NANOS), rows));
+            columns.add(new LookupColumn(column, dimension.rowCount()).createNode(rows, type));
         }
         long[] selectedRows = dimension.selectedRows();
         if (selectedRows != null) {

@@ -33,6 +33,7 @@ sealed interface ViewJoin {
      * @param columns all rows of each column of the right input's scan
      * @param selectedRows if present, has bit i + 1 set if the right input selects row i
      */
-    record Dimension(int keyIndex, Operation rowLookup, List<ColumnVector> columns, long @Nullable [] selectedRows)
+    record Dimension(
+            int keyIndex, Operation rowLookup, List<ColumnVector> columns, int rowCount, long @Nullable [] selectedRows)
             implements ViewJoin {}
 }

@@ -14,6 +14,7 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.FragmentContext;
 import org.skyshard.executor.expression.ExpressionGraph;
+import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
@@ -39,6 +40,7 @@ final class ViewPlan {
     private final boolean readsFewRows;
 
     private final FragmentContext context;
+    private final PrecomputedColumns precomputedColumns = new PrecomputedColumns();
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
 
     @FunctionalInterface
@@ -66,6 +68,11 @@ final class ViewPlan {
     @Nullable
     ViewJoin findJoin(PlanNode node) {
         return joins.get(node);
+    }
+
+    @Nullable
+    PrecomputedColumns getPrecomputedColumns() {
+        return readsFewRows ? null : precomputedColumns;
     }
 
     static boolean isScan(PlanNode node, Scan.Source source) {
@@ -147,7 +154,7 @@ final class ViewPlan {
             columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
         }
         long[] selectedRows = readsFewRows ? null : findSelectedRows(node.getInputs(1), columns, data.getRowCount());
-        return new ViewJoin.Dimension(key, rowLookup.get(), columns, selectedRows);
+        return new ViewJoin.Dimension(key, rowLookup.get(), columns, data.getRowCount(), selectedRows);
     }
 
     /**

@@ -102,7 +102,7 @@ public final class DoubleKernels {
             case ACOS -> createCall(StrictMath::acos);
             case ATAN -> createCall(StrictMath::atan);
             case ATAN2 -> createBinaryCall(CALL_NANOS, StrictMath::atan2);
-            case MOD -> createBinaryCall(CALL_NANOS, (left, right) -> left % right);
+            case MOD -> createBinary(2 * SCALAR_NANOS, DoubleKernels::computeRemainders);
             case POWER -> new Operation(Power::computeVectors, DataType.DOUBLE, 4 * SCALAR_NANOS);
             case GREATEST ->
                 createBinary(
@@ -152,6 +152,25 @@ public final class DoubleKernels {
         });
     }
 
+    /** Returns POWER with the exponent 0.5, which differs from SQRT at -0 and at negative infinity. */
+    public static Operation createHalfPower() {
+        return createUnary(SCALAR_NANOS, (values, rowCount, results) -> {
+            for (int row = 0; row < rowCount; row++) {
+                results[row] = Math.sqrt(values[row] + 0.0);
+            }
+            for (int row = 0; row < rowCount; row++) {
+                if (values[row] == Double.NEGATIVE_INFINITY) {
+                    results[row] = Double.POSITIVE_INFINITY;
+                }
+            }
+        });
+    }
+
+    /** Returns POWER of two arguments, of which the first is the same in all rows. */
+    public static Operation createPowerOfConstant() {
+        return new Operation(Power::computeWithConstantBase, DataType.DOUBLE, 2 * SCALAR_NANOS);
+    }
+
     /** Returns {@code constant / value}. */
     public static Operation createDivisionOf(double constant) {
         return createUnary(2 * SIMD_NANOS, (values, rowCount, results) -> divide(constant, values, rowCount, results));
@@ -182,6 +201,22 @@ public final class DoubleKernels {
         }
         for (; row < rowCount; row++) {
             results[row] = right[row] == 0 ? Double.NaN : left[row] / right[row];
+        }
+    }
+
+    /** A result in [0, |divisor|) proves that the estimated quotient was right, and the remainder is then exact. */
+    private static void computeRemainders(double[] left, double[] right, int rowCount, double[] results) {
+        for (int row = 0; row < rowCount; row++) {
+            double dividend = Math.abs(left[row]);
+            double divisor = Math.abs(right[row]);
+            results[row] = Math.fma(-Math.floor(dividend / divisor), divisor, dividend);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (!(results[row] >= 0 && results[row] < Math.abs(right[row]))) {
+                results[row] = left[row] % right[row];
+            } else if (!(left[row] > 0)) {
+                results[row] = Math.copySign(results[row], left[row]);
+            }
         }
     }
 

@@ -14,15 +14,17 @@ import org.skyshard.common.vector.LongColumn;
 /**
  * The HEALPix index of (ra, dec) at a constant order; NULL for a position that is not on the sphere.
  *
- * <p>Stored rows are sorted by position, so a block of rows usually lies in one cell of a map. Each edge of a cell is
- * monotone in ra and in dec, so a narrow coordinate box whose corners are in one cell lies in that cell. The box is
- * padded by far more than the rounding error of {@link Healpix#getIndex}, so the results are exactly that function's.
+ * <p>Stored rows are sorted by position, so consecutive rows usually share a cell. Two tests prove that without
+ * computing their cells, with margins far above the rounding error of {@link Healpix#getIndex}:
+ *
+ * <ul>
+ *   <li>A row is closer to an earlier one than that is to its cell's edges, as for the detections of one object.
+ *   <li>The corners of a block's narrow coordinate box are in one cell, each of whose edges is monotone in ra and dec.
+ * </ul>
  */
 public record HealpixKernel(int order) implements Kernel {
-    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
-    private static final int BLOCK_ROW_COUNT = 256;
-    private static final int SUBDIVISION_FACTOR = 4;
-    private static final int MINIMUM_BLOCK_ROW_COUNT = 16;
+    private static final int BLOCK_ROW_COUNT = 64;
+
     /** Narrower than any base cell, so that the box cannot wrap around the sphere between its corners. */
     private static final double MAXIMUM_BOX_DEGREES = 10;
 
@@ -41,68 +43,83 @@ public record HealpixKernel(int order) implements Kernel {
         double[] ra = ((DoubleColumn) arguments[0]).values();
         double[] dec = ((DoubleColumn) arguments[1]).values();
         long[] cells = output.getLongs(rowCount);
-        boolean hasNull = computeBlocks(ra, dec, 0, rowCount, BLOCK_ROW_COUNT, cells);
         long[] nulls = null;
-        for (int row = 0; hasNull && row < rowCount; row++) {
-            if (cells[row] == NO_CELL) {
-                nulls = Nulls.setRow(nulls, row, rowCount);
+        int nextBlockRow = 1;
+        int row = 0;
+        while (row < rowCount) {
+            if (!isOnSphere(ra[row], dec[row])) {
+                cells[row] = NO_CELL;
+                nulls = Nulls.setRow(nulls, row++, rowCount);
+                continue;
             }
+            long finestCell = Healpix.getIndex(Healpix.MAX_ORDER, ra[row], dec[row]);
+            long cell = finestCell >>> 2 * (Healpix.MAX_ORDER - order);
+            int endRow = findDistantRow(ra, dec, row, rowCount, Healpix.getEdgeMargin(order, finestCell));
+            if (row >= nextBlockRow && cells[row - 1] == cell && endRow - row < BLOCK_ROW_COUNT / 4) {
+                endRow = skipBlocks(ra, dec, endRow, rowCount, cell);
+                nextBlockRow = endRow + BLOCK_ROW_COUNT / 2;
+            }
+            Arrays.fill(cells, row, endRow, cell);
+            row = endRow;
         }
         return new LongColumn(cells, nulls);
     }
 
-    /** Returns true if some row has no cell. */
-    private boolean computeBlocks(double[] ra, double[] dec, int firstRow, int endRow, int blockSize, long[] cells) {
-        boolean hasNull = false;
-        if (blockSize < MINIMUM_BLOCK_ROW_COUNT || endRow - firstRow < MINIMUM_BLOCK_ROW_COUNT) {
-            for (int row = firstRow; row < endRow; row++) {
-                cells[row] = isOnSphere(ra[row], dec[row]) ? Healpix.getIndex(order, ra[row], dec[row]) : NO_CELL;
-                hasNull |= cells[row] == NO_CELL;
-            }
-            return hasNull;
+    /** Returns the first later row whose ra or dec differs from the given row's by the margin or more. */
+    private static int findDistantRow(double[] ra, double[] dec, int row, int rowCount, double margin) {
+        double centerRa = ra[row];
+        double centerDec = dec[row];
+        int next = row + 1;
+        while (next < rowCount && Math.abs(ra[next] - centerRa) < margin && Math.abs(dec[next] - centerDec) < margin) {
+            next++;
         }
-        for (int blockStart = firstRow; blockStart < endRow; blockStart += blockSize) {
-            int blockEnd = Math.min(endRow, blockStart + blockSize);
-            long cell = findCommonCell(ra, dec, blockStart, blockEnd);
-            if (cell != NO_CELL) {
-                Arrays.fill(cells, blockStart, blockEnd, cell);
-            } else {
-                hasNull |= computeBlocks(ra, dec, blockStart, blockEnd, blockSize / SUBDIVISION_FACTOR, cells);
-            }
-        }
-        return hasNull;
+        return next;
     }
 
-    private long findCommonCell(double[] ra, double[] dec, int firstRow, int endRow) {
-        double south = findMinimum(dec, 1, firstRow, endRow) - Sphere.TOLERANCE;
-        double north = -findMinimum(dec, -1, firstRow, endRow) + Sphere.TOLERANCE;
-        if (!(south >= -90 && north <= 90 && north - south < Healpix.getCellRadius(order))) {
-            return NO_CELL;
-        }
-        double west = findMinimum(ra, 1, firstRow, endRow) - Sphere.TOLERANCE;
-        double east = -findMinimum(ra, -1, firstRow, endRow) + Sphere.TOLERANCE;
-        if (!(west >= 0 && east < 360 && east - west < MAXIMUM_BOX_DEGREES)) {
-            return NO_CELL;
-        }
-        long cell = Healpix.getIndex(order, west, south);
-        return cell == Healpix.getIndex(order, east, north)
-                        && cell == Healpix.getIndex(order, west, north)
-                        && cell == Healpix.getIndex(order, east, south)
-                ? cell
-                : NO_CELL;
-    }
-
-    /** Returns the least of {@code sign * value}, or NaN if a value is NaN. */
-    private static double findMinimum(double[] values, double sign, int firstRow, int endRow) {
-        DoubleVector minima = DoubleVector.broadcast(DOUBLES, Double.POSITIVE_INFINITY);
+    /** Returns the end of the blocks from {@code firstRow} on that are certainly in the cell. */
+    private int skipBlocks(double[] ra, double[] dec, int firstRow, int rowCount, long cell) {
         int row = firstRow;
-        for (; row <= endRow - DOUBLES.length(); row += DOUBLES.length()) {
-            minima = minima.min(DoubleVector.fromArray(DOUBLES, values, row).mul(sign));
+        for (int size = BLOCK_ROW_COUNT; size >= BLOCK_ROW_COUNT / 4; size /= 4) {
+            while (row + size <= rowCount && isBlockInCell(ra, dec, row, row + size, cell)) {
+                row += size;
+            }
         }
-        double minimum = minima.reduceLanes(VectorOperators.MIN);
-        for (; row < endRow; row++) {
-            minimum = Math.min(minimum, sign * values[row]);
+        return row;
+    }
+
+    private boolean isBlockInCell(double[] ra, double[] dec, int firstRow, int endRow, long cell) {
+        ValueRange decRange = ValueRange.find(dec, firstRow, endRow);
+        double south = decRange.minimum() - Sphere.TOLERANCE;
+        double north = decRange.maximum() + Sphere.TOLERANCE;
+        if (!(south >= -90 && north <= 90 && north - south < 2 * Healpix.getCellRadius(order))) {
+            return false;
         }
-        return minimum;
+        ValueRange raRange = ValueRange.find(ra, firstRow, endRow);
+        double west = raRange.minimum() - Sphere.TOLERANCE;
+        double east = raRange.maximum() + Sphere.TOLERANCE;
+        return west >= 0
+                && east < 360
+                && east - west < MAXIMUM_BOX_DEGREES
+                && cell == Healpix.getIndex(order, west, south)
+                && cell == Healpix.getIndex(order, east, north)
+                && cell == Healpix.getIndex(order, west, north)
+                && cell == Healpix.getIndex(order, east, south);
+    }
+
+    /** Both bounds are NaN if a value is NaN. */
+    private record ValueRange(double minimum, double maximum) {
+        private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
+        /** The row count is a multiple of the vector length. */
+        static ValueRange find(double[] values, int firstRow, int endRow) {
+            DoubleVector minima = DoubleVector.fromArray(DOUBLES, values, firstRow);
+            DoubleVector maxima = minima;
+            for (int row = firstRow + DOUBLES.length(); row < endRow; row += DOUBLES.length()) {
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, row);
+                minima = minima.min(vector);
+                maxima = maxima.max(vector);
+            }
+            return new ValueRange(minima.reduceLanes(VectorOperators.MIN), maxima.reduceLanes(VectorOperators.MAX));
+        }
     }
 }

@@ -38,14 +38,38 @@ final class Power {
             results[row] = getProductError(exponents[row], products[row], results[row]);
             products[row] *= exponents[row];
         }
+        exponentiateProducts(bases, exponents, products, rowCount, results);
+        scratch.release();
+        return new DoubleColumn(results);
+    }
+
+    /** As {@link #computeVectors}, with one logarithm for all rows. */
+    static ColumnVector computeWithConstantBase(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        double[] bases = ((DoubleColumn) arguments[0]).values();
+        double[] exponents = ((DoubleColumn) arguments[1]).values();
+        double[] results = output.getDoubles(rowCount);
+        VectorBuffer scratch = output.createScratch();
+        double[] products = scratch.getDoubles(rowCount);
+        double logarithm = Logarithm.NATURAL.compute(bases[0]);
+        double remainder = Logarithm.NATURAL.computeRemainder(bases[0]);
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = getProductError(exponents[row], logarithm, remainder);
+            products[row] = logarithm * exponents[row];
+        }
+        exponentiateProducts(bases, exponents, products, rowCount, results);
+        scratch.release();
+        return new DoubleColumn(results);
+    }
+
+    /** Replaces each product's error in {@code results} by the power. */
+    private static void exponentiateProducts(
+            double[] bases, double[] exponents, double[] products, int rowCount, double[] results) {
         Exponential.computeModerate(products, results, rowCount);
         for (int row = 0; row < rowCount; row++) {
             if (!isRegular(bases[row], exponents[row], products[row])) {
                 results[row] = computeSpecial(bases[row], exponents[row]);
             }
         }
-        scratch.release();
-        return new DoubleColumn(results);
     }
 
     private static double getProductError(double exponent, double logarithm, double remainder) {

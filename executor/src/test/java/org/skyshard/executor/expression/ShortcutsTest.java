@@ -11,6 +11,7 @@ import static org.skyshard.plan.ValueType.REAL;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -182,6 +183,47 @@ class ShortcutsTest {
     }
 
     @Test
+    void findsTheHealpixCellOfNearlyEqualPositions() {
+        for (int trial = 0; trial < 3000; trial++) {
+            int order = random.nextInt(Healpix.MAX_ORDER + 1);
+            double radius = Healpix.getCellRadius(order);
+            scatterPositions(radius * random.nextDouble(2), false);
+            for (int row = 1; row < ROW_COUNT; row += 2) {
+                double margin = Healpix.getEdgeMargin(
+                        order, Healpix.getIndex(Healpix.MAX_ORDER, ra[row - 1], Math.clamp(dec[row - 1], -90, 90)));
+                ra[row] = ra[row - 1] + margin * (random.nextBoolean() ? 0.9999 : -0.9999);
+                dec[row] = dec[row - 1] + margin * (random.nextBoolean() ? 0.9999 : -0.9999);
+            }
+            verifyRows(
+                    createCall(BIGINT, Function.HEALPIX_INDEX, (long) order, RA, DEC),
+                    positions,
+                    row -> Math.abs(dec[row]) <= 90 ? Healpix.getIndex(order, ra[row], dec[row]) : null);
+        }
+    }
+
+    @Test
+    void computesRemaindersAndPowersWithTheBitsOfTheGeneralFunctions() {
+        for (int trial = 0; trial < 300; trial++) {
+            float[] extremes = createExtremeFloats();
+            for (int row = 0; row < ROW_COUNT; row++) {
+                dec[row] = row % 5 == 0 ? extremes[ROW_COUNT - 1 - row] : random.nextGaussian();
+                double multiple = dec[row] * (random.nextLong() >> random.nextInt(Long.SIZE));
+                ra[row] = row % 3 == 0 ? extremes[row] : multiple + Math.ulp(multiple) * random.nextInt(-1, 2);
+            }
+            verifyRows(createCall(DOUBLE, Function.MOD, RA, DEC), positions, row -> replaceNan(ra[row] % dec[row]));
+            verifyRows(
+                    createCall(DOUBLE, Function.POWER, RA, 0.5),
+                    positions,
+                    row -> replaceNan(StrictMath.pow(ra[row], 0.5)));
+            double base = trial % 2 == 0 || Double.isNaN(ra[1]) ? 10 : ra[1];
+            Arrays.fill(ra, base);
+            ColumnVector powers = new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
+                    .evaluate(new PlainRowBatch(positions));
+            verifyRows(createCall(DOUBLE, Function.POWER, base, DEC), positions, powers::getObject);
+        }
+    }
+
+    @Test
     void dividesByAConstantExactly() {
         for (int trial = 0; trial < 1000; trial++) {
             long divisor = trial == 0
@@ -239,6 +281,10 @@ class ShortcutsTest {
                     : Float.intBitsToFloat(random.nextInt());
         }
         return values;
+    }
+
+    private static Double replaceNan(double value) {
+        return Double.isNaN(value) ? null : value;
     }
 
     /** Centers are often at a pole, at the edge of the polar zone, or at the edge of a base cell. */

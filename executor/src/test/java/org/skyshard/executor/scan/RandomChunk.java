@@ -2,6 +2,7 @@ package org.skyshard.executor.scan;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,9 @@ import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.MemoryTableData;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.FragmentContext;
 import org.skyshard.executor.MemoryBudget;
 import org.skyshard.executor.expression.RandomExpressions;
@@ -167,13 +170,25 @@ final class RandomChunk implements ChunkData, FragmentContext {
             @Override
             public ColumnReader openColumn(int columnIndex) {
                 String column = name + "." + columnIndex;
-                return (firstRow, rowCount) -> {
-                    if (column.equals(corruptColumn)) {
-                        throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot read " + column);
+                return new ColumnReader() {
+                    @Override
+                    public ColumnVector read(int firstRow, int rowCount) {
+                        if (column.equals(corruptColumn)) {
+                            throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot read " + column);
+                        }
+                        largestReadCount = Math.max(largestReadCount, rowCount);
+                        readCounts.merge(column, rowCount, Integer::sum);
+                        return data.openColumn(columnIndex).read(firstRow, rowCount);
                     }
-                    largestReadCount = Math.max(largestReadCount, rowCount);
-                    readCounts.merge(column, rowCount, Integer::sum);
-                    return data.openColumn(columnIndex).read(firstRow, rowCount);
+
+                    // Gives the other rows wrong values.
+                    @Override
+                    public ColumnVector readRows(int firstRow, int rowCount, int[] rows, int count) {
+                        int[] sources = new int[rowCount];
+                        Arrays.setAll(sources, row -> (row + 1) % rowCount);
+                        Arrays.stream(rows, 0, count).forEach(row -> sources[row] = row);
+                        return Vectors.gather(read(firstRow, rowCount), sources, rowCount);
+                    }
                 };
             }
         };

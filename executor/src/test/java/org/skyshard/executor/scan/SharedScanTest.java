@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
@@ -216,6 +217,34 @@ class SharedScanTest {
         }
         assertThat(verifiedCount).isGreaterThan(10);
         assertThat(chunk.getMemory().getReservedBytes()).isZero();
+    }
+
+    /** Alone, a selective query reads single rows and computes on compact batches, which sharing often prevents. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void matchesReferenceForSelectiveQueriesAlone(int seed) {
+        Random random = new Random(seed);
+        RandomChunk chunk = new RandomChunk(random, 40);
+        RandomPlans plans = new RandomPlans(random, new HashMap<>());
+        int verifiedCount = 0;
+        for (int trial = 0; trial < 60; trial++) {
+            PlanNode children = createFilter(createScan(CHILD), createTest(Function.LESS, ID, random.nextLong(1, 40)));
+            PlanNode pairs = trial % 2 == 0
+                    ? plans.joinInputs(children, plans.createTable(PARENT), 0)
+                    : plans.joinInputs(children, plans.createTable(DIMENSION), 1);
+            PlanNode root = plans.addProject(plans.addFilter(pairs), List.of());
+            List<List<Object>> expected;
+            try {
+                expected = new ReferenceExecutor(chunk).execute(root);
+            } catch (ArithmeticException _) {
+                continue;
+            }
+            Query query = runQueries(chunk, root).getFirst();
+            query.verifyOutput(expected);
+            query.close();
+            verifiedCount++;
+        }
+        assertThat(verifiedCount).isGreaterThan(10);
     }
 
     @Test

@@ -39,13 +39,7 @@ abstract class ColumnDecoder implements ColumnReader {
 
     @Override
     public final ColumnVector read(int firstRow, int rowCount) {
-        page.checkRange(firstRow, rowCount);
-        if (rowCount > capacity) {
-            // Batches that end on a parent's last row vary in size; the slack avoids most reallocations.
-            capacity = Bitmaps.getWordCount(rowCount + (rowCount >> 3)) * Long.SIZE;
-            allocate(capacity + SPARE_ROW_COUNT);
-        }
-        hasNulls = false;
+        prepareRange(firstRow, rowCount);
         for (int decoded = 0; decoded < rowCount; ) {
             int count = page.seekSpan(firstRow + decoded, rowCount - decoded);
             if (decoded == 0) {
@@ -55,6 +49,16 @@ abstract class ColumnDecoder implements ColumnReader {
             decoded += count;
         }
         return createVector(rowCount);
+    }
+
+    final void prepareRange(int firstRow, int rowCount) {
+        page.checkRange(firstRow, rowCount);
+        if (rowCount > capacity) {
+            // Batches that end on a parent's last row vary in size; the slack avoids most reallocations.
+            capacity = Bitmaps.getWordCount(rowCount + (rowCount >> 3)) * Long.SIZE;
+            allocate(capacity + SPARE_ROW_COUNT);
+        }
+        hasNulls = false;
     }
 
     abstract void allocate(int rowCapacity);

@@ -87,6 +87,49 @@ final class NumberDecoder extends ColumnDecoder {
         copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
     }
 
+    /** Skips the pages without a listed row, and decodes only the listed rows of a span that has no NULL. */
+    @Override
+    public ColumnVector readRows(int firstRow, int rowCount, int[] rows, int count) {
+        prepareRange(firstRow, rowCount);
+        for (int index = 0; index < count; ) {
+            int spanStart = rows[index];
+            int spanRowCount = page.seekSpan(firstRow + spanStart, rowCount - spanStart);
+            int end = index + 1;
+            while (end < count && rows[end] < spanStart + spanRowCount) {
+                end++;
+            }
+            if (page.getValueCount() < spanRowCount
+                    || page.isCoded() && page.getDictionaryEntry().hasRange()) {
+                decodeSpan(spanStart, spanRowCount);
+            } else {
+                decodeRows(rows, index, end);
+            }
+            index = end;
+        }
+        return createVector(rowCount);
+    }
+
+    /** Decodes {@code rows[from, to)}, of which the first starts the span. */
+    private void decodeRows(int[] rows, int from, int to) {
+        boolean isCoded = page.isCoded();
+        byte[] source = isCoded ? (byte[]) page.getDictionary() : page.getPlainBytes();
+        int sourceOffset = isCoded ? 0 : page.getPlainOffset();
+        int valueShift = page.getFirstValue() - rows[from];
+        for (int index = from; index < to; index++) {
+            int row = rows[index];
+            int offset = sourceOffset + width * (isCoded ? page.getCodes()[row + valueShift] : row + valueShift);
+            if (values instanceof float[] array) {
+                array[row] = Float.intBitsToFloat(LittleEndian.getInt(source, offset));
+            } else if (values instanceof double[] array) {
+                array[row] = Double.longBitsToDouble(LittleEndian.getLong(source, offset));
+            } else if (values instanceof int[] array) {
+                array[row] = LittleEndian.getInt(source, offset);
+            } else {
+                ((long[]) values)[row] = LittleEndian.getLong(source, offset);
+            }
+        }
+    }
+
     /** Decodes a span that has no NULL row. */
     private void decodeCodes(int targetRow, int rowCount) {
         int[] codes = page.getCodes();

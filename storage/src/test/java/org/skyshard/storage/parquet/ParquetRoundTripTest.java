@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +73,17 @@ class ParquetRoundTripTest {
                 assertThat(toList(reader.read(first, count), 0, count))
                         .as(table.columns.get(column).name())
                         .isEqualTo(toList(expected, first, count));
+                int sparseFirst = random.nextInt(rowCount - count + 1);
+                int gap = 1 << random.nextInt(10);
+                int[] rows = IntStream.range(0, count)
+                        .filter(_ -> random.nextInt(gap) == 0)
+                        .toArray();
+                ColumnVector sparse = reader.readRows(sparseFirst, count, rows, rows.length);
+                assertThat(Arrays.stream(rows).mapToObj(sparse::getObject).toList())
+                        .as(table.columns.get(column).name())
+                        .isEqualTo(Arrays.stream(rows)
+                                .mapToObj(row -> expected.getObject(sparseFirst + row))
+                                .toList());
             }
             List<Object> values = toList(expected, 0, rowCount);
             assertThat(entry.getColumns(column).getNullCount())
