@@ -1,7 +1,6 @@
 package org.skyshard.benchmark;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,21 +12,14 @@ import org.skyshard.common.client.TapClient;
 
 /** Spreads requests over the coordinators and, as a load balancer would, passes an unavailable one over. Thread-safe. */
 final class Coordinators implements AutoCloseable {
-    /** One HTTP client has one selector thread, which limits it to a few thousand requests per second. */
-    private static final double RATE_PER_CLIENT = 1500;
-
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-    private final List<TapClient> clients = new ArrayList<>();
-    private final int urlCount;
+    private final List<TapClient> clients;
     private final AtomicInteger nextClient = new AtomicInteger();
     private final LongAdder retryCount = new LongAdder();
 
-    Coordinators(List<String> urls, double rate) {
-        urlCount = urls.size();
-        do {
-            urls.forEach(url -> clients.add(new TapClient(url)));
-        } while (clients.size() * RATE_PER_CLIENT < rate);
+    Coordinators(List<String> urls) {
+        clients = urls.stream().map(TapClient::new).toList();
     }
 
     /** Tries each coordinator once, and then again until {@code retryTimeout} has passed since the first failure. */
@@ -39,7 +31,7 @@ final class Coordinators implements AutoCloseable {
                 return request.apply(clients.get(Math.floorMod(first + attempt, clients.size())));
             } catch (SkyshardException e) {
                 deadline = attempt == 0 ? System.nanoTime() + retryTimeout.toNanos() : deadline;
-                boolean triedAll = (attempt + 1) % urlCount == 0;
+                boolean triedAll = (attempt + 1) % clients.size() == 0;
                 if (e.getCode() != ErrorCode.UNAVAILABLE || triedAll && System.nanoTime() - deadline >= 0) {
                     throw e;
                 }

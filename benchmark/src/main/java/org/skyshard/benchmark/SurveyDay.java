@@ -45,7 +45,7 @@ public final class SurveyDay {
     public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progress)
             throws IOException, InterruptedException {
         RunFiles files = RunFiles.createDirectory(options.outputDirectory());
-        try (Coordinators coordinators = new Coordinators(options.urls(), options.rate())) {
+        try (Coordinators coordinators = new Coordinators(options.urls())) {
             return new SurveyDay(options, coordinators, files, progress).runPhases();
         } finally {
             if (Files.exists(files.getTemporaryDirectory())) {

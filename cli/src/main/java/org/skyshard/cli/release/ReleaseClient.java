@@ -77,9 +77,7 @@ public final class ReleaseClient implements AutoCloseable {
     }
 
     InputStream openFile(String name, ReleaseContents.ExportFile file) {
-        return client.sendRequest(client.createRequest(
-                        getPath(name) + "/export/" + encodeSegment(file.table()) + "/" + file.chunk()))
-                .body();
+        return client.openStream(getPath(name) + "/export/" + encodeSegment(file.table()) + "/" + file.chunk());
     }
 
     @Override

@@ -3,35 +3,33 @@ package org.skyshard.common.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
-import com.google.common.base.Throwables;
-import java.io.IOException;
+import com.google.common.primitives.Longs;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpHeaders;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.HttpTransport.Response;
 
 /**
- * A client of one coordinator. Thread-safe; calls block, and interrupting one cancels its request. A failure is a
+ * A client of one coordinator. Thread-safe; calls block, and interrupting a virtual thread cancels its request. A failure is a
  * SkyshardException with the server's code and message, or UNAVAILABLE for a transport error. Nothing is retried.
  */
 public final class TapClient implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration JOB_REQUEST_TIMEOUT = Duration.ofSeconds(90);
 
     private final String baseUrl;
     private final Credentials credentials;
-    private final HttpClient httpClient;
+    private final HttpTransport transport;
 
     /** Uses the credentials of {@link Credentials#readEnvironment}. */
     public TapClient(String baseUrl) {
@@ -46,12 +44,7 @@ public final class TapClient implements AutoCloseable {
         }
         this.baseUrl = baseUrl.replaceFirst("(?<!/)(/tap)?/*$", "");
         this.credentials = credentials;
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        if (credentials.trustedCertificates() != null) {
-            builder.sslContext(Credentials.createSslContext(credentials.trustedCertificates()));
-        }
-        httpClient = builder.build();
+        transport = new HttpTransport(credentials.trustedCertificates());
     }
 
     public String getBaseUrl() {
@@ -65,23 +58,28 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
-        HttpResponse<InputStream> response = sendRequest(query.setBody(createRequest("/tap/sync")));
-        if (response.statusCode() == 303 || response.statusCode() == 307) {
+        Response response = sendRequest("POST", "/tap/sync", query.createBody(), Duration.ZERO);
+        if (response.getStatus() == 303 || response.getStatus() == 307) {
             // The coordinator is cut off from the cluster. The other one gets no credentials.
-            readText(response);
-            HttpRequest.Builder request = HttpRequest.newBuilder(response.uri()
-                    .resolve(response.headers().firstValue("Location").orElseThrow()));
-            response = sendRequest(response.statusCode() == 303 ? request : query.setBody(request));
+            var _ = response.readText();
+            URI location = response.uri().resolve(response.getHeader("Location"));
+            response = checkStatus(
+                    response.getStatus() == 303
+                            ? transport.sendRequest("GET", location, null, null, Duration.ZERO)
+                            : transport.sendRequest("POST", location, null, query.createBody(), Duration.ZERO));
         }
         return createResult(response);
     }
 
     /** Creates and starts a job, and returns its ID, which is then durable. */
     public String submitJob(TapQuery query) {
-        HttpResponse<InputStream> response =
-                sendRequest(query.withParameter("PHASE", "RUN").setBody(createRequest("/tap/async")));
-        readText(response);
-        String location = response.headers().firstValue("Location").orElseThrow();
+        Response response = sendRequest(
+                "POST", "/tap/async", query.withParameter("PHASE", "RUN").createBody(), Duration.ZERO);
+        var _ = response.readText();
+        String location = response.getHeader("Location");
+        if (location.isEmpty()) {
+            throw createStatusError(response);
+        }
         return location.substring(location.lastIndexOf('/') + 1);
     }
 
@@ -91,8 +89,8 @@ public final class TapClient implements AutoCloseable {
 
     /** Returns when the phase changes or is final, or after the timeout (whole seconds; the server caps it at 60). */
     public JobSummary waitForPhaseChange(String jobId, Duration timeout) {
-        HttpRequest.Builder request = createJobRequest(jobId, timeout.isZero() ? "" : "?WAIT=" + timeout.toSeconds());
-        return JobSummary.parseJob(XmlDocuments.parseDocument(readText(sendRequest(request))));
+        return JobSummary.parseJob(XmlDocuments.parseDocument(
+                sendJobRequest("GET", jobId, timeout.isZero() ? "" : "?WAIT=" + timeout.toSeconds(), null)));
     }
 
     /** Returns when the job's phase is final. */
@@ -111,106 +109,87 @@ public final class TapClient implements AutoCloseable {
 
     /** Opens a completed job's result in the format that the job requested. */
     public TapResult openResult(String jobId) {
-        return createResult(sendRequest(createRequest(getJobPath(jobId) + "/results/result")));
+        return createResult(sendGet(getJobPath(jobId) + "/results/result"));
     }
 
     public TapResult openResult(String jobId, String format) {
-        return createResult(sendRequest(createRequest(
-                getJobPath(jobId) + "/results/result?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8))));
+        return createResult(
+                sendGet(getJobPath(jobId) + "/results/result?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8)));
     }
 
     public void abortJob(String jobId) {
-        readText(sendRequest(TapQuery.setFormBody(createJobRequest(jobId, "/phase"), Map.of("PHASE", "ABORT"))));
+        sendJobRequest("POST", jobId, "/phase", TapQuery.createForm(Map.of("PHASE", "ABORT")));
     }
 
     public void deleteJob(String jobId) {
-        readText(sendRequest(createJobRequest(jobId, "").DELETE()));
+        sendJobRequest("DELETE", jobId, "", null);
     }
 
     /** Returns the body of a GET request for a path such as {@code /admin/counters}. */
     public String getText(String path) {
-        return readText(sendRequest(createRequest(path)));
+        return sendGet(path).readText();
+    }
+
+    /** Returns the body of a GET request, which the caller must close. Reading a truncated one throws. */
+    public InputStream openStream(String path) {
+        return sendGet(path).body();
     }
 
     /** Sends a JSON body, which may be empty, and returns the response body. */
     public String sendJson(String method, String path, String json) {
-        return readText(sendRequest(createRequest(path)
-                .header("Content-Type", "application/json")
-                .method(method, BodyPublishers.ofString(json))));
-    }
-
-    /** Starts a GET request with the credentials, for {@link #sendRequest}. */
-    public HttpRequest.Builder createRequest(String path) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
-        return credentials.authorization() == null
-                ? request
-                : request.header("Authorization", credentials.authorization());
-    }
-
-    /** Returns a response with a status below 400, whose body the caller must close. Redirects are not followed. */
-    public HttpResponse<InputStream> sendRequest(HttpRequest.Builder request) {
-        HttpResponse<InputStream> response;
-        try {
-            response = httpClient.send(request.build(), BodyHandlers.ofInputStream());
-        } catch (IOException e) {
-            throw createTransportError(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw SkyshardException.classify(e);
-        }
-        if (response.statusCode() >= 400) {
-            throw readError(response);
-        }
-        return response;
+        return sendRequest(method, path, new StringEntity(json, ContentType.APPLICATION_JSON), Duration.ZERO)
+                .readText();
     }
 
     @Override
     public void close() {
-        httpClient.shutdownNow();
+        transport.close();
     }
 
     private static String getJobPath(String jobId) {
         return "/tap/async/" + URLEncoder.encode(jobId, UTF_8);
     }
 
-    private HttpRequest.Builder createJobRequest(String jobId, String suffix) {
-        return createRequest(getJobPath(jobId) + suffix).timeout(JOB_REQUEST_TIMEOUT);
+    private String sendJobRequest(String method, String jobId, String suffix, @Nullable HttpEntity body) {
+        return sendRequest(method, getJobPath(jobId) + suffix, body, JOB_REQUEST_TIMEOUT)
+                .readText();
     }
 
-    private static TapResult createResult(HttpResponse<InputStream> response) {
-        HttpHeaders headers = response.headers();
+    private Response sendGet(String path) {
+        return sendRequest("GET", path, null, Duration.ZERO);
+    }
+
+    private Response sendRequest(String method, String path, @Nullable HttpEntity body, Duration timeout) {
+        return checkStatus(
+                transport.sendRequest(method, URI.create(baseUrl + path), credentials.authorization(), body, timeout));
+    }
+
+    private static TapResult createResult(Response response) {
         return new TapResult(
-                headers.firstValue(TapHeaders.RELEASE).orElse(""),
-                headers.firstValueAsLong(TapHeaders.ROW_COUNT).orElse(-1),
-                headers.firstValue(TapHeaders.OVERFLOW).isPresent(),
+                response.getHeader(TapHeaders.RELEASE),
+                Objects.requireNonNullElse(Longs.tryParse(response.getHeader(TapHeaders.ROW_COUNT)), -1L),
+                !response.getHeader(TapHeaders.OVERFLOW).isEmpty(),
                 response.body());
     }
 
-    private String readText(HttpResponse<InputStream> response) {
-        try (InputStream body = response.body()) {
-            return new String(body.readAllBytes(), UTF_8);
-        } catch (IOException e) {
-            throw createTransportError(e);
+    /** Returns a response whose status is below 400, and otherwise throws the server's error. */
+    private static Response checkStatus(Response response) {
+        if (response.getStatus() < 400) {
+            return response;
         }
-    }
-
-    private SkyshardException readError(HttpResponse<InputStream> response) {
-        String body = readText(response);
-        String codeName = response.headers().firstValue(TapHeaders.ERROR_CODE).orElse("");
-        ErrorCode code = Enums.getIfPresent(ErrorCode.class, codeName).orNull();
+        String body = response.readText();
+        ErrorCode code = Enums.getIfPresent(ErrorCode.class, response.getHeader(TapHeaders.ERROR_CODE))
+                .orNull();
         if (code == null) {
-            return new SkyshardException(
-                    ErrorCode.UNAVAILABLE, "HTTP status " + response.statusCode() + " from " + response.uri());
+            throw createStatusError(response);
         }
-        boolean isXml = response.headers().firstValue("Content-Type").orElse("").contains("xml");
-        return new SkyshardException(
+        boolean isXml = response.getHeader("Content-Type").contains("xml");
+        throw new SkyshardException(
                 code, isXml ? XmlDocuments.getText(XmlDocuments.parseDocument(body), "INFO") : body.strip());
     }
 
-    private SkyshardException createTransportError(IOException failure) {
-        String cause = failure instanceof java.net.ConnectException
-                ? "cannot connect"
-                : String.valueOf(Throwables.getRootCause(failure).getMessage());
-        return new SkyshardException(ErrorCode.UNAVAILABLE, "request to " + baseUrl + " failed: " + cause, failure);
+    private static SkyshardException createStatusError(Response response) {
+        return new SkyshardException(
+                ErrorCode.UNAVAILABLE, "HTTP status " + response.getStatus() + " from " + response.uri());
     }
 }

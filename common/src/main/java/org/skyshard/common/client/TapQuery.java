@@ -3,17 +3,16 @@ package org.skyshard.common.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
-import java.io.FileNotFoundException;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.UUID;
+import org.apache.hc.client5.http.entity.UrlEncodedFormEntity;
+import org.apache.hc.client5.http.entity.mime.MultipartEntityBuilder;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.message.BasicNameValuePair;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -37,36 +36,36 @@ public record TapQuery(ImmutableMap<String, String> parameters, ImmutableMap<Str
         return ImmutableMap.<String, V>builder().putAll(map).put(key, value).buildKeepingLast();
     }
 
-    static HttpRequest.Builder setFormBody(HttpRequest.Builder request, Map<String, String> parameters) {
-        StringJoiner form = new StringJoiner("&");
-        parameters.forEach((name, value) -> form.add(name + "=" + URLEncoder.encode(value, UTF_8)));
-        return request.header("Content-Type", "application/x-www-form-urlencoded")
-                .POST(BodyPublishers.ofString(form.toString()));
+    static HttpEntity createForm(Map<String, String> parameters) {
+        return new UrlEncodedFormEntity(
+                parameters.entrySet().stream()
+                        .map(entry -> new BasicNameValuePair(entry.getKey(), entry.getValue()))
+                        .toList(),
+                UTF_8);
     }
 
-    HttpRequest.Builder setBody(HttpRequest.Builder request) {
+    HttpEntity createBody() {
         if (uploads.isEmpty()) {
-            return setFormBody(request, parameters);
+            return createForm(parameters);
         }
-        String boundary = UUID.randomUUID().toString();
-        String partPrefix = "--" + boundary + "\r\nContent-Disposition: form-data; name=\"";
-        List<BodyPublisher> parts = new ArrayList<>();
-        parameters.forEach(
-                (name, value) -> parts.add(BodyPublishers.ofString(partPrefix + name + "\"\r\n\r\n" + value + "\r\n")));
-        uploads.forEach((name, file) -> {
-            String partName = "file" + parts.size();
-            String fileName = URLEncoder.encode(String.valueOf(file.getFileName()), UTF_8);
-            parts.add(BodyPublishers.ofString(partPrefix + "UPLOAD\"\r\n\r\n" + name + ",param:" + partName + "\r\n"
-                    + partPrefix + partName + "\"; filename=\"" + fileName + "\"\r\n\r\n"));
-            try {
-                parts.add(BodyPublishers.ofFile(file));
-            } catch (FileNotFoundException e) {
-                throw new SkyshardException(ErrorCode.INVALID_INPUT, "cannot read the upload file " + file, e);
+        ContentType text = ContentType.TEXT_PLAIN.withCharset(UTF_8);
+        MultipartEntityBuilder parts =
+                MultipartEntityBuilder.create().setBoundary(UUID.randomUUID().toString());
+        parameters.forEach((name, value) -> parts.addTextBody(name, value, text));
+        int fileCount = 0;
+        for (Map.Entry<String, Path> upload : uploads.entrySet()) {
+            Path file = upload.getValue();
+            if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+                throw new SkyshardException(ErrorCode.INVALID_INPUT, "cannot read the upload file " + file);
             }
-            parts.add(BodyPublishers.ofString("\r\n"));
-        });
-        parts.add(BodyPublishers.ofString("--" + boundary + "--\r\n"));
-        return request.header("Content-Type", "multipart/form-data; boundary=" + boundary)
-                .POST(BodyPublishers.concat(parts.toArray(BodyPublisher[]::new)));
+            String partName = "file" + fileCount++;
+            parts.addTextBody("UPLOAD", upload.getKey() + ",param:" + partName, text)
+                    .addBinaryBody(
+                            partName,
+                            file.toFile(),
+                            ContentType.DEFAULT_BINARY,
+                            URLEncoder.encode(String.valueOf(file.getFileName()), UTF_8));
+        }
+        return parts.build();
     }
 }
