@@ -15,6 +15,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;
@@ -35,6 +36,8 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private static final int MAXIMUM_CONTEXT_COUNT = 16;
     /** The share of the heap in which all running units together sort. */
     private static final double SORT_MEMORY_FRACTION = 0.3;
+    /** The heap for one running unit, which holds a Parquet row group of 48 MB and its growth beside its sort. */
+    private static final long MINIMUM_UNIT_BYTES = 192 << 20;
 
     private final NodeRuntime runtime;
     private final UnitStore store;
@@ -50,7 +53,10 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
 
     public IngestService(NodeRuntime runtime) {
         this.runtime = runtime;
-        int threadCount = runtime.getConfiguration().coreCount();
+        int threadCount = Math.clamp(
+                runtime.getConfiguration().memoryBytes() / MINIMUM_UNIT_BYTES,
+                1,
+                runtime.getConfiguration().coreCount());
         store = new UnitStore(runtime.getFileStore());
         runner = new UnitRunner(runtime, store, (long)
                 (SORT_MEMORY_FRACTION * runtime.getConfiguration().memoryBytes() / threadCount));
@@ -60,7 +66,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("ingest-", 0).daemon().factory());
+                ExecutionThreads.createBulkFactory("ingest"));
         executor.allowCoreThreadTimeOut(true);
     }
 

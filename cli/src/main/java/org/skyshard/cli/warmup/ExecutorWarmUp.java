@@ -29,6 +29,9 @@ public final class ExecutorWarmUp implements AutoCloseable {
     public static final int MIN_CORE_COUNT = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorWarmUp.class);
+    /** The warm-up's memory is in no budget, so a smaller heap could run out during a load. */
+    private static final long MIN_HEAP_BYTES = 1 << 30;
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int ROUND_COUNT = 40;
     /** Scans of this many bytes have run the kernels that users need more often than the warm-up would. */
@@ -47,9 +50,10 @@ public final class ExecutorWarmUp implements AutoCloseable {
     public static ExecutorWarmUp startWarmUp(NodeRuntime runtime, Runnable onCompletion) {
         ExecutorWarmUp warmUp = new ExecutorWarmUp(runtime, onCompletion);
         NodeConfiguration configuration = runtime.getConfiguration();
-        if (configuration
-                .settings()
-                .getBoolean("scan.warm_up", configuration.coreCount() >= MIN_CORE_COUNT && hasOptimizingCompiler())) {
+        boolean isEnabledByDefault = configuration.coreCount() >= MIN_CORE_COUNT
+                && configuration.memoryBytes() >= MIN_HEAP_BYTES
+                && hasOptimizingCompiler();
+        if (configuration.settings().getBoolean("scan.warm_up", isEnabledByDefault)) {
             Thread.ofPlatform().daemon().name("warm-up").start(warmUp::runWarmUp);
         }
         return warmUp;

@@ -39,12 +39,13 @@ public final class UnitFileWriter implements AutoCloseable {
     public void writeRows(int segment, Batch rows, RowRoutes routes) {
         int blockRowCount = (int)
                 Math.max(1, (long) MAXIMUM_BLOCK_BYTES * rows.rowCount() / Math.max(1, Batches.getByteSize(rows)));
+        GatherWindow window = new GatherWindow(rows);
         routes.visitPartitions((partition, sortedRows, start, end) -> {
             for (int first = start; first < end; first += blockRowCount) {
                 writeBlock(
                         partition,
                         (long) segment << Integer.SIZE | (first - start),
-                        Batches.gather(rows, sortedRows, first, Math.min(blockRowCount, end - first)));
+                        window.gatherRows(sortedRows, first, Math.min(blockRowCount, end - first)));
             }
         });
     }
