@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.job;
 
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
@@ -18,12 +17,7 @@ record JobContext(
         QueryRunner runner,
         PartialLeases leases,
         PartialFetcher fetcher) {
-    /** Names a process, so that a restarted coordinator takes over its own former jobs as any other would. */
-    static String getOwnerName(NodeInfo coordinator) {
-        return coordinator.getProcessName();
-    }
-
     String getLocalOwnerName() {
-        return getOwnerName(runtime.getLocalNode());
+        return runtime.getLocalNode().getProcessName();
     }
 }

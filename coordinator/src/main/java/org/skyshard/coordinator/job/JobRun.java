@@ -146,8 +146,8 @@ final class JobRun implements Runnable {
             LOG.error("job {} failed", lease.key().getId(), failure);
         }
         if (possiblyIsolated && lease.updateRecord(_ -> {}).getHandoverCount() < others.size()) {
-            lease.updateRecord(record -> record.setOwner(
-                            JobContext.getOwnerName(others.get(record.getHandoverCount() % others.size())))
+            lease.updateRecord(record -> record.setOwner(others.get(record.getHandoverCount() % others.size())
+                            .getProcessName())
                     .setEpoch(record.getEpoch() + 1)
                     .setHandoverCount(record.getHandoverCount() + 1));
         } else {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
@@ -121,7 +122,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     private List<String> listLiveOwners() {
         return context.runtime().getMembership().getCoordinators().stream()
-                .map(JobContext::getOwnerName)
+                .map(NodeInfo::getProcessName)
                 .toList();
     }
 

@@ -46,7 +46,7 @@ record ProgressReader(JobContext context, JobSupervisor supervisor) {
         }
         try {
             return context.runtime().getMembership().getCoordinators().stream()
-                    .filter(node -> JobContext.getOwnerName(node).equals(record.getOwner()))
+                    .filter(node -> node.getProcessName().equals(record.getOwner()))
                     .findFirst()
                     .map(owner -> RpcErrors.invokeCall(() -> JobProgressServiceGrpc.newBlockingStub(
                                     context.runtime().getChannels().getChannel(owner, Lane.INTERACTIVE))
