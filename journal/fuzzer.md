@@ -46,7 +46,7 @@ So a subtle fault shows in about one query of a thousand, and the 950 queries of
 ## What it found
 No wrong answer. It found that a median or DISTINCT aggregate was refused when one group exceeded memory. With a 100 kB budget that
 looked artificial, but the same error then ended `MEDIAN(psf_flux) ... GROUP BY band` on 100 million rows with 1 GB heaps; such
-groups now go to the external sort. It also found that a window frame must fit in memory, which remains a documented limit.
+groups now go to the external sort. It also found that a window frame must fit in memory, which is now true only of wide percentile and DISTINCT frames.
 
 The false alarms were the fuzzer's own or matters of dialect:
 - Greedy matching paired a row with a near-equal one. The text of the double 95070890 is also the text of the REAL 95070888.
@@ -58,3 +58,5 @@ The false alarms were the fuzzer's own or matters of dialect:
   Skyshard on all six. The form is still generated, because it is where our own decorrelation is most likely to be wrong.
 - The comparator indexes rows by the sum of their inexact values. The rounding of `SUM(ra) OVER ()` hid the differences of a distance
   in the next column, so each column is now weighted by its tolerance.
+- Greedy pairing rejected a right answer of 66,208 rows, because equality within a tolerance is not transitive. A row without a free
+  partner now searches for an augmenting path, which makes the pairing a maximum matching.

@@ -36,6 +36,32 @@ is one run, so only the orders of magnitude count.
 - `SELECT *` with `USING` listed the common columns first, as the SQL standard does. DuckDB, which defines the reference
   answers, keeps the left table's order, and now so do we.
 
+## Disjunctions and nearest matches
+On 10 million objects and 11 million detections, with four workers of three cores on a loaded machine; one warm run each.
+
+| Query | Before, s | After, s |
+| --- | --- | --- |
+| Object-detection join on `id = id OR ra = ra` | over 15 | 1.4 |
+| `LEFT JOIN` on two equalities | over 15 | 1.7 |
+| Nearest object without a radius, for 100 uploaded rows | four runs did not end in 300 | 0.5 |
+| The same for 10,000 and 1,000,000 rows, equal to astropy's `match_to_catalog_sky` | | 0.7 and 4.3 |
+| Nearest neighbor of each of 163,590 quasars | over 15 | 1.6 |
+
+- **Disjunctions** become one join for each disjunct, with the earlier disjuncts negated. The alternative, a hash join with
+  several key sets, would have had no partitioning for two large inputs.
+- **Nearest matches** could use a bound for each row from a density map, in one join. A radius that varies by row must be
+  on the probe side, so the catalog would be shuffled. Widening rings keep the catalog in place, and later rings read few
+  chunks: for 100 rows, 23 needed the second ring and none the third. The price is two passes for each ring, one to count and one to
+  join. The rings bound the ordering expression itself, so their radii, which come from estimates, cannot change the answer.
+- The estimator takes an anti join to keep all rows, which would have made the catalog the broadcast side of the last,
+  unbounded ring. The rewrite passes its own estimate instead.
+
+## Failing select lists
+The select list of a joined subquery was computed before the join, so `CAST(name AS BIGINT)` raised an error for rows that the
+join dropped. PostgreSQL 18 raises none for an inner or left join, but does for `COALESCE(CAST(...), 0)` on the optional side,
+and below `UNION ALL`. Expressions that can fail now move above the joins, with a marker column for the optional side. Only
+the set operation, `DISTINCT` and limits still evaluate them first.
+
 ## Still quadratic
-`OR` of equalities on different columns, a nearest match without any radius, counts over an inequality (the pairs are
-enumerated), and `SUM` or `AVG` with `DISTINCT` over a wide moving frame.
+Counts over an inequality (the pairs are enumerated), `SUM` or `AVG` with `DISTINCT` over a wide moving frame, a nearest match
+with an equality on a column of few values, and the nearest match of rows far outside the catalog's footprint.

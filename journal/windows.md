@@ -33,3 +33,13 @@ partition is spilled in blocks, and an excerpt that covers the bounded ends of t
 aggregate state, or the first and last n values for LAG, LEAD and NTH_VALUE. Unbounded ends read the summaries. ROW_NUMBER and a running SUM
 over one partition of 20 million rows, with an AVG by band, took 16 s on one worker with a 1 GB heap (one run); the last running sum had the
 same bits as the global SUM.
+
+## Frames larger than memory
+The excerpt must hold a frame's bounded ends and all rows between them. `SUM(psf_flux) OVER (ORDER BY band)` on 11 million rows was
+therefore refused with a 400 MB budget: one peer group is a sixth of the table. When the excerpt outgrows the budget, the calls now
+continue by random access to the blocks. Rows whose frames begin and end in the same blocks are evaluated together by the in-memory
+code, on those blocks only, and a segment tree gives one state for the blocks between. That query takes 8.5 s (two runs, loaded
+machine); a 300-day moving average of the same rows, which ran before too, takes 6.6 s.
+
+Percentiles and DISTINCT have no bounded state, so each distinct frame is streamed through the spilling aggregate. That is linear for a
+few peer groups and quadratic for a running median, which would run for days; it is refused after 200 passes instead.

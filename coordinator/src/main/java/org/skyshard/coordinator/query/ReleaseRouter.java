@@ -28,9 +28,9 @@ import org.skyshard.storage.RowConstraint;
 /** Routes rows to the chunks of a query's release: positions by the chunk map, and IDs through the ID index. */
 final class ReleaseRouter implements ChunkRouter {
     /** Sorted keys are sent in ranges, so that each index page is read once and each request is short. */
-    private static final int KEYS_PER_REQUEST = 8192;
+    private static final int KEYS_PER_REQUEST = 2048;
 
-    private static final int CONCURRENT_REQUEST_COUNT = 8;
+    private static final int CONCURRENT_REQUEST_COUNT = 16;
 
     private static final LoadingCache<ReleaseManifest, ChunkMap> CHUNK_MAPS =
             Caffeine.newBuilder().weakKeys().maximumSize(16).build(ReleaseRouter::createChunkMap);

@@ -23,7 +23,10 @@ final class JoinReduction {
     /** The largest fraction of the rows that a reduction may keep to be worth its cost. */
     private static final double MAXIMUM_FRACTION = 0.25;
 
-    private final Estimator estimator;
+    /** A reduction copies its inputs, so nested ones would exceed the limit on the plan's size. */
+ private static final int MAXIMUM_OPERATOR_COUNT = 400;
+
+ private final Estimator estimator;
     private final PlannerOptions options;
     private final double overlapDegrees;
 
@@ -34,9 +37,7 @@ final class JoinReduction {
     }
 
     Relation rewrite(Relation.Join join) {
-        if (join.type() == JoinType.INNER) {
-            return join;
-        }
+        if (join.type() == JoinType.INNER || Relations.countOperators(join) > MAXIMUM_OPERATOR_COUNT) { return join; }
         JoinCondition condition = JoinCondition.analyze(join);
         if (ChunkLocality.isParentKeyJoin(join, condition)) {
             return join;

@@ -26,9 +26,9 @@ export function setPlotData(newFields, newRows) {
     const createOptions = () => indexes.map(index => new Option(fields[index].name, String(index)));
     xColumn.replaceChildren(...createOptions());
     yColumn.replaceChildren(...createOptions(), new Option("(histogram)", ""));
-    // The first of three or more columns is usually an ID.
-    xColumn.selectedIndex = indexes.length > 2 ? 1 : 0;
-    yColumn.selectedIndex = xColumn.selectedIndex + 1;
+    const measurements = indexes.filter(index => !/(^|_)id$/i.test(fields[index].name));
+    xColumn.value = String(measurements[0] ?? indexes[0]);
+    yColumn.value = String(measurements[1] ?? "");
   }
   drawPlot();
 }

@@ -1,0 +1,55 @@
+# Splitting uploads by chunk
+
+## Problem
+An upload was a broadcast join input. Above 2,000 positions or 100,000 IDs nothing was pruned, so every worker received
+every row and read every chunk. At 300 workers, a million rows of 24 bytes would be 7 GB from one coordinator. Measuring
+showed a second fault: 100 scattered positions touch 95 chunks, more than the interactive class's 64, so they queued as a scan.
+
+## Options
+| option | for | against |
+| --- | --- | --- |
+| A join build for each chunk | The smallest index for each probe. | The slices of a chunk run on many threads, so it needs a new kind of shared build in the executor, and a fetch inside the convoy, which must never wait for the network. |
+| Each task request carries its rows | No new stage. | Requests of tens of megabytes, built on the driver thread. It serves only stored columns of an upload. |
+| **A stage whose output has one partition for each chunk; a task reads those of its chunks as one broadcast input** | The join operators and the convoy do not change. Retries and takeovers are tasks like any other. Any computed input can be routed. | A row near a border reaches one task twice, so rows carry a number and the reader drops the repeats. |
+
+Only the third was built. Its correctness argument is short: a broadcast join gives the same rows if the build side lacks
+rows that match nothing in the task's chunks. The in-process test runner therefore routes each row only to chunks with a
+real match, the least that a router may do, and splits the chunks into random tasks.
+
+The planned chunk set of a stage is fixed before execution, but the routed set is known only later. The ledger accepts
+the other chunks as one empty partial, so checkpoints and revocation needed no new state.
+
+Routed rows live on the coordinator's disk and die with it. Revoking a partial resets its consumers, which would have
+restarted the scan after a failover. A stage that only reads an upload gives the same rows again, so its consumers now keep
+their accepted chunks.
+
+## Measurements
+10 million objects, 768 chunks, four workers of three cores, load average 45 to 60. Old and new builds alternated three times,
+with three runs each after a warm-up; the ranges are over all nine. Every answer equaled astropy's.
+
+| upload, join | broadcast, s | routed, s | bytes read before, after | rows sent before, after |
+| --- | --- | --- | --- | --- |
+| 100 all sky, position | 0.07-0.23, as a scan | 0.08-0.23, interactive | 57 MB, single pages | |
+| 10,000 in a field, position | 0.11-0.67 | 0.05-0.14 | 241 MB, 1.1 MB | 40,000, 10,008 |
+| 10,000 all sky, position | 0.13-0.71 | 0.30-0.57 | 241 MB, 241 MB | 40,000, 10,004 |
+| 10,000 all sky, ID | 0.14-0.52, interactive | 0.19-0.48, as a scan | single pages, 161 MB | 40,000, 8,000 |
+| 1,000,000, position | 0.48-1.43 | 0.98-2.10 | 241 MB, 241 MB | 4,000,000, 1,000,524 |
+| 1,000,000, ID | 0.61-1.60 | 0.98-2.43 | 161 MB, 161 MB | 4,000,000, 800,000 |
+
+The rows sent before are the upload times four workers; the others are a counter, which takeovers raised by up to 15%.
+On four workers of one machine a broadcast is cheap, and routing a whole-sky upload is no faster and perhaps slower: the
+routing stage takes 0.43 s for a million positions and 0.9 s for a million IDs, on one thread. Its gain is that traffic and
+memory do not grow with the worker count, which was not measured on a large cluster, and that untouched chunks are not read.
+
+The same mechanism prunes on computed values. One warm run each:
+
+| query | before, s | after, s |
+| --- | --- | --- |
+| Cone around the object with a given ID, as a self-join | 0.59 | 0.10 |
+| The same with two scalar subqueries | 0.68 | 0.08 |
+| Detections of the 20 brightest objects in a cone | 0.30 | 0.09 |
+| Objects around one visit's pointing | 0.53 | 0.08 |
+
+## Not done
+Between 2,000 and a million rows, a routed join reads whole columns of each chunk that it touches. At production size,
+10,000 scattered rows would be faster as page lookups, at the cost of random reads beside the convoy.
