@@ -21,6 +21,7 @@ PARTITION_COUNT = 8
 VISIT_JOIN = " JOIN visit AS v ON v.visit_id = d.visit_id"
 # The condition cache would remember a predicate's granules from the warm-up.
 SETTINGS = ("group_by_use_nulls = 1, prefer_column_name_to_alias = 1, use_query_condition_cache = 0,"
+            " output_format_parquet_write_bloom_filter = 0,"
             " output_format_parquet_compression_method = 'none', output_format_parquet_enum_as_byte_array = 1")
 # The right side of a join is its build side, and the translation puts the smaller table there.
 WRITTEN_ORDER = "query_plan_join_swap_table = 0, query_plan_optimize_join_order_limit = 0"
@@ -76,6 +77,11 @@ class ClickHousePeer:
             settings["sharded_merge"] = f"{SHARDED}, join_algorithm = 'full_sorting_merge,hash'"
         if "detection" in sql and re.search(r"GROUP BY (\w\.)?object_id", sql):
             settings["in_order"] = f"{WRITTEN_ORDER}, optimize_aggregation_in_order = 1"
+        if " OVER " in sql and "detection" in sql:
+            settings["ordered_window"] = "query_plan_reuse_storage_ordering_for_window_functions = 1"
+        if not re.search(r"GROUP BY|ORDER BY|COUNT|JOIN", sql):
+            settings["one_prewhere_step"] = "enable_multiple_prewhere_read_steps = 0"
+            settings["no_prewhere"] = "optimize_move_to_prewhere = 0"
         if " JOIN " in sql and "detection" in sql:
             # The first variant runs without a timeout, and the optimizer's join order can exhaust the memory.
             settings = {"no_filter": f"{settings['hash']}, enable_join_runtime_filters = 0"} | settings

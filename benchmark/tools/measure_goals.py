@@ -20,7 +20,7 @@ MEASUREMENTS: dict[str, Callable[[Session], None]] = {
     "costly-query": cached.measure_costly_query,
     "extraction": cached.measure_extraction,
     "lookups": cached.measure_lookups,
-    "small-heap": cached.measure_small_heap,
+    "small-worker": cached.measure_small_worker,
     "disk-bound": disk_bound.measure_shared_scans,
     "unshared": disk_bound.measure_unshared_scans,
     "skew": skew.measure_skew,
@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=8080, help="a free HTTP port (default: 8080)")
-    parser.add_argument("--worker-memory", default="16g", help="the heap of a cluster's only worker (default: 16g)")
+    parser.add_argument("--worker-memory", default="18g", help="the memory of a cluster's only worker (default: 18g)")
     parser.add_argument("--memory-gb", type=int, default=48, help="DuckDB's memory limit in verify (default: 48)")
     parser.add_argument("--disk-mib-per-second", type=int, default=800, help="the limit on disk-bound scans (default: 800)")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for all nodes")

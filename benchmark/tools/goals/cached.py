@@ -146,7 +146,7 @@ def measure_lookups(session: Session) -> None:
         print_report("10,000 lookups/s", session.run_benchmark(lookups_only=True, classes="id_row", rate=10_000, duration=10))
 
 
-def measure_small_heap(session: Session) -> None:
-    """the survey day on a worker with a 2 GB heap and all cores"""
+def measure_small_worker(session: Session) -> None:
+    """the survey day on a worker with 2 GB of memory and all cores"""
     session.start_main_cluster(worker_memory="2g")
-    print_report("2 GB heap", session.run_benchmark(alone="none"))
+    print_report("2 GB worker", session.run_benchmark(alone="none"))

@@ -1,5 +1,6 @@
 """The rate of `skyshard release load` from Parquet."""
 
+import re
 import time
 
 import duckdb
@@ -22,7 +23,7 @@ def measure_load(session: Session) -> None:
         for file in files:
             file.unlink()
         manifest = next(export.glob("*.yaml"))
-        with session.start_temporary_cluster("--workers=1", f"--worker-memory={session.arguments.worker_memory}"):
+        with session.start_temporary_cluster("--workers=1", f"--worker-memory={session.arguments.worker_memory}") as target:
             rates = []
             for index in range(session.arguments.repetitions):
                 renamed = export / f"load{index}.yaml"
@@ -31,4 +32,6 @@ def measure_load(session: Session) -> None:
                 session.run_command("release", "load", renamed, "--url", session.url, "--replication=1")
                 rates.append(row_count / (time.monotonic() - start))
                 session.run_command("release", "drop", "--url", session.url, f"load{index}")
+            phases = re.findall(r"(\w+) took (.*)", (target / "logs" / "coordinator-0.log").read_text())
+    print("phases:", *(f"{name} {duration[:12]}" for name, duration in phases))
     print(f"load of {row_count:,} detections, million rows/s:", *(f"{rate / 1e6:.1f}" for rate in rates), flush=True)
