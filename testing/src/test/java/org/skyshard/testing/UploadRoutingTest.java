@@ -167,9 +167,12 @@ class UploadRoutingTest {
             id = owner.submitJob(new TapQuery(sql, "csv").withUpload("u", upload));
         }
         await().atMost(TIMEOUT)
-                .until(() -> readProgress(id).path("completed_unit_count").asLong() > 120); cluster.killNodes("coordinator-0");
-// A dead worker can delay a checkpoint, so it dies only after the job has resumed from one.
-await().atMost(TIMEOUT).until(() -> readProgress(id).at("/counters/resumed_chunks").asLong() > 0); cluster.killNodes("worker-0");
+                .until(() -> readProgress(id).path("completed_unit_count").asLong() > 120);
+        cluster.killNodes("coordinator-0");
+        // A dead worker can delay a checkpoint, so it dies only after the job has resumed from one.
+        await().atMost(TIMEOUT)
+                .until(() -> readProgress(id).at("/counters/resumed_chunks").asLong() > 0);
+        cluster.killNodes("worker-0");
         client.waitForJob(id).checkCompleted();
         try (TapResult result = client.openResult(id)) {
             assertThat(result.readCsvRows().stream()

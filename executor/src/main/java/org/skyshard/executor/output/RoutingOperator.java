@@ -62,8 +62,12 @@ public final class RoutingOperator implements Operator {
         if (rows.rowCount() > 0) {
             // The chunk is in the high half of a route, and the row in the low half.
             LongArrayList routes = new LongArrayList(rows.rowCount());
-            context.getChunkRouter()
-                    .routeRows(routing, rows, (row, chunk) -> { if (routes.size() % Batch.TARGET_ROW_COUNT == 0) { context.checkCancelled(); } routes.add((long) chunk << Integer.SIZE | row); });
+            context.getChunkRouter().routeRows(routing, rows, (row, chunk) -> {
+                if (routes.size() % Batch.TARGET_ROW_COUNT == 0) {
+                    context.checkCancelled();
+                }
+                routes.add((long) chunk << Integer.SIZE | row);
+            });
             Arrays.sort(routes.elements(), 0, routes.size());
             writeRoutes(rows, routes);
             routedRowCount += rows.rowCount();

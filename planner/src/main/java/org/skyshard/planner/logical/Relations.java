@@ -164,7 +164,12 @@ public final class Relations {
     }
 
     /** Returns the number of operators, with shared subtrees expanded. */
-    public static int countOperators(Relation relation) { return 1 + relation.getInputs().stream().mapToInt(Relations::countOperators).sum(); }
+    public static int countOperators(Relation relation) {
+        return 1
+                + relation.getInputs().stream()
+                        .mapToInt(Relations::countOperators)
+                        .sum();
+    }
 
     private static int countOperators(Relation relation, int depth, int previousCount) {
         int count = previousCount + 1;

@@ -24,9 +24,9 @@ final class JoinReduction {
     private static final double MAXIMUM_FRACTION = 0.25;
 
     /** A reduction copies its inputs, so nested ones would exceed the limit on the plan's size. */
- private static final int MAXIMUM_OPERATOR_COUNT = 400;
+    private static final int MAXIMUM_OPERATOR_COUNT = 400;
 
- private final Estimator estimator;
+    private final Estimator estimator;
     private final PlannerOptions options;
     private final double overlapDegrees;
 
@@ -37,7 +37,9 @@ final class JoinReduction {
     }
 
     Relation rewrite(Relation.Join join) {
-        if (join.type() == JoinType.INNER || Relations.countOperators(join) > MAXIMUM_OPERATOR_COUNT) { return join; }
+        if (join.type() == JoinType.INNER || Relations.countOperators(join) > MAXIMUM_OPERATOR_COUNT) {
+            return join;
+        }
         JoinCondition condition = JoinCondition.analyze(join);
         if (ChunkLocality.isParentKeyJoin(join, condition)) {
             return join;
