@@ -3,6 +3,8 @@ package org.skyshard.coordinator.forwarding;
 import com.google.common.collect.Lists;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,6 @@ import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
-import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -19,6 +20,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.job.StoredTables;
+import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ForwardedQuery;
 import org.skyshard.coordinator.protocol.ForwardedRequest;
 import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
@@ -27,15 +29,16 @@ import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.exchange.partial.FrameCodec;
 
-/** Obtains results from a {@link PeerService}. A wait ends when the peer leaves the membership. Thread-safe. */
+/** Obtains results from a {@link PeerService}. A wait fails with UNAVAILABLE when the peer answers no probe. Thread-safe. */
 final class PeerClient {
-    /** A result with more rows is read on the bulk connection, so that it delays no forwarded lookup. */
-    private static final int MAXIMUM_INTERACTIVE_ROW_COUNT = 10_000;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final NodeRuntime runtime;
+    private final NodeHealth health;
 
-    PeerClient(NodeRuntime runtime) {
+    PeerClient(NodeRuntime runtime, NodeHealth health) {
         this.runtime = runtime;
+        this.health = health;
     }
 
     QueryResult executeQuery(NodeInfo peer, QueryRequest request) {
@@ -57,7 +60,7 @@ final class PeerClient {
                 createStub(peer, Lane.INTERACTIVE).openResult(request);
         Runnable cancellation = () -> call.cancel("the result is no longer needed", null);
         try {
-            ResultHeader header = readMessage(peer, call);
+            ResultHeader header = readMessage(peer, call, QueryRouter.MAXIMUM_RESTART_AGE);
             if (header == null) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE, peer.id() + " ended a forwarded request without a result");
@@ -76,14 +79,17 @@ final class PeerClient {
     }
 
     private BatchSource openRows(NodeInfo peer, ResultHeader header) {
-        BlockingClientCall<?, ResultFrame> call = createStub(
-                        peer, header.getRowCount() > MAXIMUM_INTERACTIVE_ROW_COUNT ? Lane.BULK : Lane.INTERACTIVE)
-                .readResult(header.getHandle());
         FrameCodec.Reader decoder = new FrameCodec.Reader();
+        if (!header.hasHandle()) {
+            Iterator<ResultFrame> frames = header.getFramesList().iterator();
+            return () ->
+                    frames.hasNext() ? decoder.readFrame(frames.next().getData().newInput()) : null;
+        }
+        BlockingClientCall<?, ResultFrame> call = createStub(peer, Lane.BULK).readResult(header.getHandle());
         return new BatchSource() {
             @Override
             public @Nullable Batch readBatch() {
-                ResultFrame frame = readMessage(peer, call);
+                ResultFrame frame = readMessage(peer, call, Duration.ZERO);
                 return frame == null ? null : decoder.readFrame(frame.getData().newInput());
             }
 
@@ -94,12 +100,20 @@ final class PeerClient {
         };
     }
 
-    private <T> @Nullable T readMessage(NodeInfo peer, BlockingClientCall<?, T> call) {
+    /** During {@code restartPeriod} a short silence ends the wait, and afterwards only the loss of the peer. */
+    private <T> @Nullable T readMessage(NodeInfo peer, BlockingClientCall<?, T> call, Duration restartPeriod) {
+        long startNanos = System.nanoTime();
         while (true) {
             try {
-                return call.read(NodeCalls.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                return call.read(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException _) {
-                NodeCalls.checkRegistered(runtime.getMembership(), peer);
+                health.requestProbe(peer.id());
+                if (health.findSurvivingNode(peer.id()).isEmpty()
+                        || (System.nanoTime() - startNanos < restartPeriod.toNanos()
+                                && health.listSilentNodes(RouteSelector.SILENCE_TIMEOUT)
+                                        .contains(peer.id()))) {
+                    throw new SkyshardException(ErrorCode.UNAVAILABLE, "coordinator " + peer.id() + " does not answer");
+                }
             } catch (InterruptedException interruption) {
                 throw Concurrency.restoreInterrupt(interruption);
             } catch (StatusException failure) {

@@ -44,6 +44,13 @@ import org.skyshard.exchange.protocol.LeaseResponse;
 public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceImplBase {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
 
+    /** A lookup's rows travel in the header, so that it is either complete or can be repeated elsewhere. */
+    private static final int MAXIMUM_INLINE_ROW_COUNT = 10_000;
+
+    private interface FrameSink {
+        void acceptFrame(ResultFrame frame) throws InterruptedException;
+    }
+
     private interface CallBody {
         void runCall() throws InterruptedException;
     }
@@ -101,13 +108,18 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
             try (QueryResult result = request.hasQuery()
                     ? localQueries.executeQuery(decodeQuery(request.getQuery()))
                     : localJobResults.apply(request.getJobId())) {
-                openResults.put(handle, result);
-                observer.onNext(ResultHeader.newBuilder()
-                        .setHandle(ResultHandle.newBuilder().setId(handle))
+                ResultHeader.Builder header = ResultHeader.newBuilder()
                         .setRelease(result.getRelease())
                         .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
                         .setRowCount(result.getRowCount())
-                        .setOverflow(result.isOverflow())
+                        .setOverflow(result.isOverflow());
+                if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT) {
+                    sendFrames(result, header::addFrames);
+                    observer.onNext(header.build());
+                    return;
+                }
+                openResults.put(handle, result);
+                observer.onNext(header.setHandle(ResultHandle.newBuilder().setId(handle))
                         .build());
                 new CountDownLatch(1).await();
             } finally {
@@ -127,17 +139,23 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE, "the forwarded result " + handle.getId() + " is closed");
             }
-            try (BatchSource rows = result.openRows()) {
-                for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-                    while (!call.isReady()) {
-                        readySignals.acquire();
-                    }
-                    call.onNext(ResultFrame.newBuilder()
-                            .setData(FrameCodec.encodeFrame(batch))
-                            .build());
+            sendFrames(result, frame -> {
+                while (!call.isReady()) {
+                    readySignals.acquire();
                 }
-            }
+                call.onNext(frame);
+            });
         });
+    }
+
+    private static void sendFrames(QueryResult result, FrameSink sink) throws InterruptedException {
+        try (BatchSource rows = result.openRows()) {
+            for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                sink.acceptFrame(ResultFrame.newBuilder()
+                        .setData(FrameCodec.encodeFrame(batch))
+                        .build());
+            }
+        }
     }
 
     /** The body needs its own thread, because gRPC runs a call's handlers only after its method has returned. */

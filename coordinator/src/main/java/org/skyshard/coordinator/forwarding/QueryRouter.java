@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -26,7 +27,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     private static final Duration SELECTION_INTERVAL = Duration.ofMillis(100);
 
     /** An older query keeps its progress, and moves only if it fails. */
-    private static final Duration MAXIMUM_RESTART_AGE = Duration.ofSeconds(5);
+    static final Duration MAXIMUM_RESTART_AGE = Duration.ofSeconds(5);
+
+    private static final int MAXIMUM_FORWARD_COUNT = 3;
 
     private final NodeRuntime runtime;
     private final QueryService localQueries;
@@ -41,7 +44,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         this.runtime = runtime;
         this.localQueries = localQueries;
         selector = new RouteSelector(runtime, health);
-        peerClient = new PeerClient(runtime);
+        peerClient = new PeerClient(runtime, health);
     }
 
     public void start() {
@@ -79,40 +82,49 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         return route instanceof Route.Local;
     }
 
-    /** The route can change during an attempt, and a peer can fail, so a query has up to three. */
+    /** After a peer has failed, the query waits here until it succeeds or the route is selected again. */
     private QueryResult routeQuery(QueryRequest request, boolean redirectable) {
         Route selected = route;
-        if (!isUsable(selected, redirectable)) {
-            LocalAttempt attempt = new LocalAttempt(redirectable);
-            attempts.add(attempt);
+        for (int forwardCount = 0; forwardCount < MAXIMUM_FORWARD_COUNT; forwardCount++) {
+            if (!isUsable(selected, redirectable)) {
+                LocalAttempt attempt = new LocalAttempt(redirectable);
+                attempts.add(attempt);
+                try {
+                    return localQueries.executeQuery(request);
+                } catch (SkyshardException failure) {
+                    Route interruptingRoute = attempt.finish();
+                    selected = interruptingRoute instanceof Route.Local && isAvailabilityError(failure)
+                            ? route
+                            : interruptingRoute;
+                    if (!isUsable(selected, redirectable)) {
+                        throw failure;
+                    }
+                } finally {
+                    attempt.finish();
+                    attempts.remove(attempt);
+                }
+            }
             try {
-                return localQueries.executeQuery(request);
+                return executeElsewhere(selected, request);
             } catch (SkyshardException failure) {
-                Route interruptingRoute = attempt.finish();
-                selected = interruptingRoute instanceof Route.Local && isAvailabilityError(failure)
-                        ? route
-                        : interruptingRoute;
-                if (!isUsable(selected, redirectable)) {
+                if (failure instanceof RedirectException || failure.getCode() != ErrorCode.UNAVAILABLE) {
                     throw failure;
                 }
-            } finally {
-                attempt.finish();
-                attempts.remove(attempt);
+                selected = Route.LOCAL;
             }
         }
-        if (selected instanceof Route.Redirect redirect) {
-            runtime.getCounters().getCounter("redirected_queries").increment();
-            throw new RedirectException(redirect.peer().url());
-        }
-        try {
+        return localQueries.executeQuery(request);
+    }
 
-            return peerClient.executeQuery(((Route.Forward) selected).peer(), request);
-        } catch (SkyshardException failure) {
-            if (failure.getCode() != ErrorCode.UNAVAILABLE) {
-                throw failure;
+    private QueryResult executeElsewhere(Route selected, QueryRequest request) {
+        return switch (selected) {
+            case Route.Forward(NodeInfo peer) -> peerClient.executeQuery(peer, request);
+            case Route.Redirect(NodeInfo peer) -> {
+                runtime.getCounters().getCounter("redirected_queries").increment();
+                throw new RedirectException(peer.url());
             }
-            return localQueries.executeQuery(request);
-        }
+            case Route.Local _ -> throw new IllegalArgumentException("the route is local");
+        };
     }
 
     private static boolean isUsable(Route candidate, boolean redirectable) {

@@ -23,7 +23,7 @@ final class RouteSelector {
     private static final Duration SUSPICION_DELAY = Duration.ofMillis(150);
 
     /** With the intervals before and after it, this keeps the first lookup after a partition under 2 s. */
-    private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
+    static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
 
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(600);
     private static final int SAMPLED_WORKER_COUNT = 4;

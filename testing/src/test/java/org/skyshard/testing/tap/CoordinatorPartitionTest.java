@@ -157,7 +157,10 @@ class CoordinatorPartitionTest {
     }
 
     @Test
-    void redirectsQueriesWhileCutOffFromAllNodes() throws Exception {
+    void redirectsQueriesOnceThePeerIsUnreachableToo() throws Exception {
+        isUnreachable = nodeId -> nodeId.startsWith("worker");
+        assertThat(client.fetchRows(lookup)).containsExactly(List.of(objectId));
+        // The next lookup is forwarded to a peer that stays registered but is silent.
         isUnreachable = _ -> true;
         assertClientsAreServed("redirected_queries");
     }
