@@ -8,6 +8,7 @@ import java.util.List;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -30,6 +31,12 @@ import org.skyshard.storage.StoredFile;
  * A unit that finished here before is not repeated, which is how loads resume. Thread-safe.
  */
 public final class UnitRunner {
+    /**
+     * A release file of this size is fsynced at once, so that the disk works while other units compute. Otherwise the
+     * kernel would write the older shuffle files first, which need never reach the disk.
+     */
+    private static final long EARLY_SYNC_BYTES = 4 << 20;
+
     private final NodeRuntime runtime;
     private final FileStore files;
     private final UnitStore store;
@@ -43,7 +50,7 @@ public final class UnitRunner {
         files = runtime.getFileStore();
     }
 
-    /** The unit's release files are checksummed and fsynced later, when the release is staged. */
+    /** The unit's release files are checksummed and made durable later, when the release is staged. */
     public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException {
         PhaseKey key = phase.getContext().getKey();
         UnitResult stored = store.findResult(key, request.getUnit());
@@ -61,7 +68,11 @@ public final class UnitRunner {
                 resources.checkCancelled();
                 Path path = files.resolvePath(file.name());
                 Files.createDirectories(path.getParent());
-                Files.move(resources.getDirectory().resolve(file.name()), path, StandardCopyOption.ATOMIC_MOVE);
+                Path temporaryPath = resources.getDirectory().resolve(file.name());
+                if (file.sizeBytes() >= EARLY_SYNC_BYTES) {
+                    LocalFileStore.syncPath(temporaryPath);
+                }
+                Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
             }
             output.commit(result);
             runtime.getCounters().getCounter("ingest_units_run").increment();
