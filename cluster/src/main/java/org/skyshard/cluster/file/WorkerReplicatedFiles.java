@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.Membership;
@@ -194,6 +197,11 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         initialHolders.forEach(holder -> holdersByDomain.putIfAbsent(holder.failureDomain(), holder));
         Map<String, SkyshardException> failures = new ConcurrentHashMap<>();
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        // A cluster of one worker needs this count for every write, so it is read during the transfer.
+        CompletableFuture<Integer> earlyDomainCount = membership.getWorkers().size() == 1 && replicaCount > 1
+                ? CompletableFuture.supplyAsync(
+                        () -> NodeRegistration.countKnownFailureDomains(metadata), Thread::startVirtualThread)
+                : null;
         while (holdersByDomain.size() < replicaCount) {
             List<NodeInfo> candidates = membership.getWorkers().stream()
                     .filter(worker ->
@@ -208,7 +216,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 continue;
             }
             boolean durable = holdersByDomain.size() >= 2
-                    || (holdersByDomain.size() == 1 && NodeRegistration.countKnownFailureDomains(metadata) < 2);
+                    || (holdersByDomain.size() == 1 && countKnownFailureDomains(earlyDomainCount) < 2);
             // The candidates have all failed. A dead one soon leaves the membership; one with a full disk does not.
             boolean timedOut = System.nanoTime() - deadlineNanos > 0;
             if (durable
@@ -235,6 +243,14 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         }
         return new FileReference(
                 file, holdersByDomain.values().stream().map(NodeInfo::id).toList());
+    }
+
+    private int countKnownFailureDomains(@Nullable CompletableFuture<Integer> earlyCount) {
+        try {
+            return earlyCount == null ? NodeRegistration.countKnownFailureDomains(metadata) : earlyCount.join();
+        } catch (CompletionException failure) {
+            throw SkyshardException.classify(failure);
+        }
     }
 
     private static List<NodeInfo> chooseTargets(List<NodeInfo> candidates, Set<String> failedIds, int targetCount) {

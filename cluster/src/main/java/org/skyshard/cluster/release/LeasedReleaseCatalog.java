@@ -122,10 +122,15 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     @Override
     public List<MetadataOperation> createUnpinOperations(String manifestHash, String holderId) {
-        String path = CatalogStore.getPinsPath(manifestHash) + "/" + holderId;
-        return services.metadata().getValue(path).isEmpty()
-                ? List.of()
-                : List.of(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
+        return List.of(new MetadataOperation.Delete(
+                CatalogStore.getPinsPath(manifestHash) + "/" + holderId, MetadataOperation.ANY_VERSION));
+    }
+
+    @Override
+    public boolean hasDurablePin(String manifestHash, String holderId) {
+        return services.metadata()
+                .getValue(CatalogStore.getPinsPath(manifestHash) + "/" + holderId)
+                .isPresent();
     }
 
     @Override

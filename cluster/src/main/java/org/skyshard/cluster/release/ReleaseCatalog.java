@@ -32,7 +32,9 @@ public interface ReleaseCatalog {
      */
     List<MetadataOperation> createPinOperations(String manifestHash, String holderId);
 
-    /** Returns the operations that remove a durable pin, or an empty list if the pin does not exist. */
+    boolean hasDurablePin(String manifestHash, String holderId);
+
+    /** Returns the operations that remove a durable pin. They conflict if it does not exist. */
     List<MetadataOperation> createUnpinOperations(String manifestHash, String holderId);
 
     /** Returns the cached releases in all states, sorted by name, without a metadata round trip. */

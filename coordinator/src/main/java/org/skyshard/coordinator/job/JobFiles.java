@@ -1,9 +1,14 @@
 package org.skyshard.coordinator.job;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +26,17 @@ import org.skyshard.coordinator.protocol.Payload;
 /** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
 final class JobFiles {
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
+
+    private static final int MAXIMUM_BUFFERED_PART_BYTES = 1 << 20;
+    private static final int PART_BUFFER_BYTES = 16 << 20;
+
+    /** A client usually downloads a result at once and through the same coordinator. Each entry serves one read. */
+    private final Cache<String, byte[]> bufferedParts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofSeconds(2))
+            .maximumWeight(PART_BUFFER_BYTES)
+            .<String, byte[]>weigher((_, frames) -> frames.length)
+            .build();
 
     private final ReplicatedFiles files;
     private final int replicaCount;
@@ -53,6 +69,19 @@ final class JobFiles {
 
     int getReplicaCount() {
         return replicaCount;
+    }
+
+    FileReference writePart(String name, byte[] frames) {
+        FileReference part = files.writeFile(name, frames, replicaCount);
+        if (frames.length <= MAXIMUM_BUFFERED_PART_BYTES) {
+            bufferedParts.put(name, frames);
+        }
+        return part;
+    }
+
+    InputStream openPart(FileReferenceMessage part) {
+        byte[] frames = bufferedParts.asMap().remove(part.getName());
+        return frames == null ? files.openFile(FileReference.fromMessage(part)) : new ByteArrayInputStream(frames);
     }
 
     FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {

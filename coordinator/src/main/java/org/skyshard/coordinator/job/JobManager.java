@@ -106,9 +106,10 @@ public final class JobManager implements JobService, AutoCloseable {
         }
         JobRecord record = builder.setRequest(writeRequest(id, JobRequest.getDefaultInstance(), parameters, uploads))
                 .build();
-        store.createRecord(record);
         if (start) {
-            supervisor.startJob(record);
+            supervisor.createAndStartJob(record);
+        } else {
+            store.createRecord(record);
         }
         return views.createStatus(record);
     }
@@ -252,7 +253,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 StoredTables.decodeColumns(result.getColumnsList()),
                 record.getRowCount(),
                 result.getOverflow(),
-                () -> new ResultReader(files.getReplicatedFiles(), result.getPartsList()),
+                () -> new ResultReader(files, result.getPartsList()),
                 () -> {});
     }
 

@@ -28,15 +28,17 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final Checkpointer checkpointer;
     private final ProgressTracker tracker;
     private final ResultWriter resultWriter;
-    private CompletableFuture<JobRecord> startCommit =
-            CompletableFuture.completedFuture(JobRecord.getDefaultInstance());
+    /** Until admission, the commit that creates the record. */
+    private CompletableFuture<JobRecord> startCommit;
 
     JobObserver(
             JobContext context,
             JobLease lease,
             PreparedQuery query,
             Checkpointer checkpointer,
-            ProgressTracker tracker) {
+            ProgressTracker tracker,
+            CompletableFuture<JobRecord> creation) {
+        this.startCommit = creation;
         this.context = context;
         this.lease = lease;
         this.query = query;
@@ -49,6 +51,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleQueued(AdmissionQueue.Ticket ticket) {
         tracker.setTicket(ticket);
         if (!ticket.isAdmitted()) {
+            var _ = awaitStartCommit();
             lease.updateRecord(this::recordRelease);
         }
     }

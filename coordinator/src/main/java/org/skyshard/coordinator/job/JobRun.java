@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -31,12 +32,18 @@ final class JobRun implements Runnable {
 
     private final JobContext context;
     private final JobLease lease;
+    private final JobRecord initialRecord;
+
+    /** Completes when the record exists, and otherwise fails with CANCELLED. */
+    private final CompletableFuture<JobRecord> creation;
     /** Until then, workers that are missing may still be starting with this coordinator. */
     private final long startupDeadlineNanos;
 
     private final ProgressTracker tracker = new ProgressTracker();
 
-    JobRun(JobContext context, JobRecord record, long startupDeadlineNanos) {
+    JobRun(JobContext context, JobRecord record, CompletableFuture<JobRecord> creation, long startupDeadlineNanos) {
+        this.initialRecord = record;
+        this.creation = creation;
         this.context = context;
         this.lease = new JobLease(
                 context.store(),
@@ -45,6 +52,10 @@ final class JobRun implements Runnable {
                         .setEpoch(record.getEpoch())
                         .build());
         this.startupDeadlineNanos = startupDeadlineNanos;
+    }
+
+    boolean isBeingCreated() {
+        return !creation.isDone();
     }
 
     JobLease getLease() {
@@ -80,7 +91,8 @@ final class JobRun implements Runnable {
             } catch (RuntimeException | Error e) {
                 failure = SkyshardException.classify(e);
             }
-            if (failure.getCode() == ErrorCode.CANCELLED) {
+            if (failure.getCode() == ErrorCode.CANCELLED
+                    || !creation.handle((_, cause) -> cause == null).join()) {
                 throw new JobLease.LostException(lease.key());
             }
             if (attempt == 0
@@ -102,7 +114,7 @@ final class JobRun implements Runnable {
     }
 
     private void runAttempt() throws InterruptedException {
-        JobRecord record = lease.updateRecord(_ -> {});
+        JobRecord record = isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
         String id = record.getId();
         if (record.getCrashCount() >= MAXIMUM_CRASH_COUNT) {
             throw new SkyshardException(
@@ -114,7 +126,7 @@ final class JobRun implements Runnable {
                 : new EarlierRelease(record.getRelease(), record.getManifestHash());
         try (PreparedQuery query = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
             Checkpointer checkpointer = new Checkpointer(context.files(), lease, query.plan());
-            try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker)) {
+            try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
                 context.runner().runQuery(lease.key(), query, checkpointer.readSnapshot(record), observer);
             }
         }

@@ -54,7 +54,7 @@ final class JobStore {
 
     /** Returns once a quorum has the record. */
     void createRecord(JobRecord record) {
-        List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record);
+        List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
         operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
             try {
@@ -171,7 +171,7 @@ final class JobStore {
                 return current.record();
             }
             JobRecord updated = builder.setWriteId(writeId).build();
-            List<MetadataOperation> operations = getDerivedOperations(current.record(), updated);
+            List<MetadataOperation> operations = getDerivedOperations(current.record(), updated, attempt > 0);
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
@@ -216,7 +216,8 @@ final class JobStore {
                 .toList();
     }
 
-    private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after) {
+    /** A pin almost always exists, so only a retry spends a read on checking that. */
+    private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after, boolean isRetry) {
         List<MetadataOperation> operations = new ArrayList<>();
         String id = after.getId();
         String ownerBefore = isActive(before) ? before.getOwner() : "";
@@ -234,7 +235,7 @@ final class JobStore {
         boolean pinnedAfter = isActive(after) && !after.getManifestHash().isEmpty();
         if (pinnedAfter && !pinnedBefore) {
             operations.addAll(releases.createPinOperations(after.getManifestHash(), id));
-        } else if (pinnedBefore && !pinnedAfter) {
+        } else if (pinnedBefore && !pinnedAfter && (!isRetry || releases.hasDurablePin(before.getManifestHash(), id))) {
             operations.addAll(releases.createUnpinOperations(before.getManifestHash(), id));
         }
         return operations;

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.HashSet;
@@ -7,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -59,9 +63,28 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     /** Runs a job that has just become active here, without waiting for the watch. */
     void startJob(JobRecord record) {
+        startRun(record, CompletableFuture.completedFuture(record));
+    }
+
+    /** Returns once a quorum has the record. The query is meanwhile planned and started, but it writes nothing before that. */
+    void createAndStartJob(JobRecord record) {
+        CompletableFuture<JobRecord> creation = new CompletableFuture<>();
+        try {
+            startRun(record, creation);
+            context.store().createRecord(record);
+            creation.complete(record);
+        } catch (RuntimeException | Error e) {
+            creation.completeExceptionally(
+                    new SkyshardException(ErrorCode.CANCELLED, "job " + record.getId() + " was not created", e));
+            throw e;
+        }
+    }
+
+    private void startRun(JobRecord record, CompletableFuture<JobRecord> creation) {
         runningJobs.computeIfAbsent(record.getId(), id -> {
             // Only a job from before this process started can have workers that are still starting.
-            JobRun run = new JobRun(context, record, record.getEpoch() > 1 ? startupDeadlineNanos : System.nanoTime());
+            JobRun run = new JobRun(
+                    context, record, creation, record.getEpoch() > 1 ? startupDeadlineNanos : System.nanoTime());
             return new RunningJob(run, Thread.ofVirtual().name("job-" + id).start(() -> {
                 try {
                     run.run();
@@ -73,10 +96,12 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     }
 
     private void reconcileJobs() {
-        Map<String, RunningJob> running = Map.copyOf(runningJobs);
+        // A job that is being created may be missing from the list below.
+        Map<String, RunningJob> running =
+                Map.copyOf(Maps.filterValues(runningJobs, job -> !job.run().isBeingCreated()));
         Set<String> ownedIds = new HashSet<>(context.store().listOwnedJobs(owner));
         for (String id : ownedIds) {
-            if (!running.containsKey(id)) {
+            if (!runningJobs.containsKey(id)) {
                 context.store()
                         .findRecord(id)
                         .filter(record ->

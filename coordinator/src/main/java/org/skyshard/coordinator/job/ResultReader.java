@@ -11,8 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.file.FileReference;
-import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
@@ -24,13 +22,13 @@ final class ResultReader implements BatchSource {
     /** A holder verifies a whole part before it sends the first byte, so later parts are opened early. */
     private static final int OPENED_AHEAD_COUNT = 3;
 
-    private final ReplicatedFiles files;
+    private final JobFiles files;
     private final Iterator<FileReferenceMessage> unopenedParts;
     private final Queue<CompletableFuture<InputStream>> openedParts = new ArrayDeque<>();
     private final FrameCodec.Reader decoder = new FrameCodec.Reader();
     private InputStream input = InputStream.nullInputStream();
 
-    ResultReader(ReplicatedFiles files, List<FileReferenceMessage> parts) {
+    ResultReader(JobFiles files, List<FileReferenceMessage> parts) {
         this.files = files;
         this.unopenedParts = parts.iterator();
     }
@@ -41,7 +39,7 @@ final class ResultReader implements BatchSource {
         while (batch == null && (!openedParts.isEmpty() || unopenedParts.hasNext())) {
             closeStream(input);
             while (unopenedParts.hasNext() && openedParts.size() <= OPENED_AHEAD_COUNT) {
-                FileReference part = FileReference.fromMessage(unopenedParts.next());
+                FileReferenceMessage part = unopenedParts.next();
                 openedParts.add(CompletableFuture.supplyAsync(() -> openPart(part), Thread::startVirtualThread));
             }
             try {
@@ -56,8 +54,8 @@ final class ResultReader implements BatchSource {
     }
 
     /** Returns once the first byte has arrived. */
-    private InputStream openPart(FileReference part) {
-        PushbackInputStream stream = new PushbackInputStream(files.openFile(part));
+    private InputStream openPart(FileReferenceMessage part) {
+        PushbackInputStream stream = new PushbackInputStream(files.openPart(part));
         try {
             stream.unread(stream.readNBytes(1));
             return stream;

@@ -157,7 +157,7 @@ final class ResultWriter implements AutoCloseable {
         packedPartPermits.acquire();
         return startPart(name -> {
             try {
-                return files.getReplicatedFiles().writeFile(name, frames, files.getReplicaCount());
+                return files.writePart(name, frames);
             } finally {
                 packedPartPermits.release();
             }
