@@ -13,6 +13,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +38,10 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private record Connection(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
     private final ChannelCredentials channelCredentials;
+    /** Lookups do not wait behind the encryption and parsing of a burst of scan tasks. */
+    private final EventLoopGroup interactiveEventLoops = new MultiThreadIoEventLoopGroup(
+            Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory());
+
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("rpc-client").factory());
     private final LoadingCache<Target, Connection> connections = Caffeine.newBuilder()
@@ -77,8 +85,11 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private Connection createConnection(Target target) {
         Metadata headers = new Metadata();
         headers.put(RpcServer.TARGET_NODE_KEY, target.nodeId());
-        ManagedChannel channel = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials)
-                .overrideAuthority(NodeCredentials.NODE_DNS_NAME)
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials);
+        if (target.lane() == Lane.INTERACTIVE) {
+            builder.eventLoopGroup(interactiveEventLoops).channelType(NioSocketChannel.class);
+        }
+        ManagedChannel channel = builder.overrideAuthority(NodeCredentials.NODE_DNS_NAME)
                 .proxyDetector(_ -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()
@@ -97,5 +108,6 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     @Override
     public void close() {
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
+        var _ = interactiveEventLoops.shutdownGracefully();
     }
 }

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.schedule;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
@@ -25,6 +26,8 @@ final class TaskRequests {
     private final int taskCount;
     private final long inlineByteLimit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
+    /** Each input partial without its units and payload, which would be copied for every consumer. */
+    private final IdentityHashMap<Partial, Partial> headers = new IdentityHashMap<>();
 
     TaskRequests(QuerySpecification query, StageExecution stage, int taskCount) {
         this.query = query;
@@ -70,15 +73,21 @@ final class TaskRequests {
         return request.build();
     }
 
-    private static Partial selectChunks(Partial partial, RoaringBitmap chunks) {
+    private Partial selectChunks(Partial partial, RoaringBitmap chunks) {
         RoaringBitmap routedChunks = RoaringBitmap.and(UnitSets.decode(partial.getRoutedChunks()), chunks);
         return selectPartitions(partial, routedChunks).toBuilder()
                 .setRoutedChunks(UnitSets.encode(routedChunks))
                 .build();
     }
 
-    private static Partial selectPartitions(Partial partial, RoaringBitmap partitions) {
-        Partial.Builder selected = partial.toBuilder().clearUnits().clearInlinePartitions();
+    private Partial selectPartitions(Partial partial, RoaringBitmap partitions) {
+        Partial header = headers.computeIfAbsent(
+                partial,
+                _ -> partial.toBuilder().clearUnits().clearInlinePartitions().build());
+        if (partial.getInlinePartitionsCount() == 0) {
+            return header;
+        }
+        Partial.Builder selected = header.toBuilder();
         partitions.forEach((int partition) -> {
             ByteString frames = partial.getInlinePartitionsMap().get(partition);
             if (frames != null) {

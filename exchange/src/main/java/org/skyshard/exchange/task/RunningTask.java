@@ -125,6 +125,11 @@ public final class RunningTask implements FragmentContext {
                         .setLasting(lasting)));
     }
 
+    /** Asks the owner for chunks of a peer with a longer backlog. */
+    public void requestChunks() {
+        sendEvent(TaskEvent.newBuilder().setRequestsChunks(true));
+    }
+
     public void fail(Throwable cause) {
         SkyshardException failure = SkyshardException.classify(cause);
         reportFailure(failure);

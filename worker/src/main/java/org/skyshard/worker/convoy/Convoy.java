@@ -1,6 +1,7 @@
 package org.skyshard.worker.convoy;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,6 @@ import org.skyshard.executor.SharedScan;
  * finishes within one revolution. Guarded by the scheduler's lock.
  */
 final class Convoy {
-    private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** A new convoy reads nothing more while tasks keep arriving at shorter intervals than this, up to a maximum. */
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -53,6 +53,7 @@ final class Convoy {
     double virtualNanos;
 
     private final ConvoySettings settings;
+    private final OutlierDetector outliers;
     private int loadingVisitCount;
     private long openByteCount;
     private double nanosPerLoad = CACHED_LOAD_NANOS;
@@ -62,11 +63,11 @@ final class Convoy {
     private int finishedVisitCount;
     private final long creationNanos = System.nanoTime();
     private long arrivalNanos;
-    private long reviewNanos = creationNanos;
 
     Convoy(Key key, ConvoySettings settings) {
         this.settings = settings;
         this.key = key;
+        this.outliers = new OutlierDetector(settings.threadCount(), creationNanos);
         this.sharedScans = new SharedScan[settings.threadCount()];
     }
 
@@ -81,7 +82,7 @@ final class Convoy {
      * pass over a cached parent table, which takes less time than the burst.
      */
     long getGatheringNanos() {
-        return tasks.size() < MINIMUM_GATHERED_TASK_COUNT || !key.readsChildren() && nanosPerLoad < CACHED_LOAD_NANOS
+        return tasks.size() < MINIMUM_GATHERED_TASK_COUNT || !key.readsChildren() && isCached()
                 ? 0
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS)
                         - System.nanoTime();
@@ -89,8 +90,7 @@ final class Convoy {
 
     /** Returns whether a slice is ready, or a scan thread may begin a visit and load its chunk. */
     boolean hasScanThreadWork() {
-        return !readyVisits.isEmpty()
-                || nanosPerLoad < CACHED_LOAD_NANOS && canBeginVisit() && getGatheringNanos() <= 0;
+        return !readyVisits.isEmpty() || isCached() && canBeginVisit() && getGatheringNanos() <= 0;
     }
 
     /**
@@ -98,7 +98,7 @@ final class Convoy {
      * visit's riders are fixed when its read begins.
      */
     boolean needsReadAhead() {
-        if (nanosPerLoad < CACHED_LOAD_NANOS || !canBeginVisit()) {
+        if (isCached() || !canBeginVisit()) {
             return false;
         }
         int queuedSliceCount = 0;
@@ -159,14 +159,14 @@ final class Convoy {
         finishNanos = nanos;
     }
 
-    /** Returns the task to split off, if any. Only the first call in each review interval compares the costs. */
     @Nullable
     ScanTask findOutlier() {
-        if (finishNanos - reviewNanos < REVIEW_INTERVAL_NANOS) {
-            return null;
-        }
-        reviewNanos = finishNanos;
-        return Outliers.findOutlier(tasks);
+        int index = outliers.findOutlier(Lists.transform(tasks, task -> task.cost), isCached(), finishNanos);
+        return index < 0 ? null : tasks.get(index);
+    }
+
+    private boolean isCached() {
+        return nanosPerLoad < CACHED_LOAD_NANOS;
     }
 
     /** Returns the time that the pending chunks take at the recent rate. */

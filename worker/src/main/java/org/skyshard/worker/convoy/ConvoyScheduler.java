@@ -327,6 +327,10 @@ public final class ConvoyScheduler implements AutoCloseable {
             removeIfUnused(convoy);
             backlog.update(convoys.values());
         });
+        // An idle worker asks with a task's last event instead.
+        if (backlog.getNanos() > 0 && backlog.tryRequestChunks()) {
+            visit.riders.getLast().task.running.requestChunks();
+        }
     }
 
     private void splitOffOutlier(Convoy convoy) {

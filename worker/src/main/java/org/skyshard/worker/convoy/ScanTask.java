@@ -27,8 +27,7 @@ final class ScanTask {
     @Nullable
     Convoy convoy;
 
-    long executionNanos;
-    long visitedRowCount;
+    final TaskCost cost = new TaskCost();
     private final long startNanos = System.nanoTime();
     private @Nullable OpenPartial openPartial;
     private long earlierPartialBytes;
@@ -81,9 +80,5 @@ final class ScanTask {
         }
         partial.closed = true;
         return partial.unfinishedVisitCount == 0 ? partial : null;
-    }
-
-    double getNanosPerRow() {
-        return (double) executionNanos / Math.max(1, visitedRowCount);
     }
 }

@@ -54,8 +54,7 @@ final class SliceRunner {
     /** Adds the last slice's cost to its riders' tasks. Requires the scheduler's lock. */
     void chargeTasks() {
         for (int i = 0; i < riders.size(); i++) {
-            riders.get(i).task.executionNanos += riderNanos[i];
-            riders.get(i).task.visitedRowCount += rowCount;
+            riders.get(i).task.cost.addSlice(riderNanos[i], rowCount);
         }
         riders.clear();
     }

@@ -5,11 +5,11 @@ import java.util.concurrent.TimeUnit;
 
 /** The time that a worker needs for its pending chunks, and the rate at which it asks for more. Thread-safe. */
 final class WorkerBacklog {
-    private static final long MINIMUM_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MINIMUM_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int REQUESTS_PER_BACKLOG = 4;
 
     private volatile long nanos;
-    private long requestNanos = System.nanoTime();
+    private long requestNanos;
     private long idleCount;
     private long requestedIdleCount;
 
@@ -20,6 +20,9 @@ final class WorkerBacklog {
             longestNanos = Math.max(longestNanos, convoy.estimateBacklogNanos());
         }
         idleCount += longestNanos == 0 && nanos != 0 ? 1 : 0;
+        if (nanos == 0 && longestNanos != 0) {
+            requestNanos = System.nanoTime();
+        }
         nanos = longestNanos;
     }
 
@@ -28,8 +31,7 @@ final class WorkerBacklog {
     }
 
     /**
-     * Returns true if the task that is ending should ask for chunks. Of many tasks that end together only one does, since
-     * each request moves chunks for all queries.
+     * Returns true if the worker should ask for chunks now. It asks through one task only, since each request moves chunks for all queries.
      */
     synchronized boolean tryRequestChunks() {
         long now = System.nanoTime();
