@@ -61,14 +61,12 @@ public final class Indexes {
         return occurrences;
     }
 
-    /** Returns the first index in [start, end) of the ascending values whose element exceeds {@code limit}, or {@code end}. */
+    /** Returns the first index in [start, end) whose element exceeds {@code limit}, or {@code end}. */
     static int findFirstGreater(int[] values, int start, int end, int limit) {
-        int first = start;
-        for (int length = end - start; length > 0; length >>>= 1) {
-            int middle = first + (length - 1 >>> 1);
-            int greaterMask = limit - values[middle] >> 31;
-            first += middle + 1 - first & ~greaterMask;
+        int index = start;
+        while (index < end && values[index] <= limit) {
+            index++;
         }
-        return first;
+        return index;
     }
 }

@@ -22,6 +22,11 @@ final class SumAdder {
     private final long[] highDigits;
     private final long[] lowDigits;
 
+    /** For each block, the range of runs that intersect it. */
+    private final int[] firstRuns;
+
+    private final int[] endRuns;
+
     /** The current block's positions, and the runs that intersect it. */
     private int blockStart;
 
@@ -37,6 +42,18 @@ final class SumAdder {
         factors = lease.takeDoubles(length);
         highDigits = lease.takeLongs(length);
         lowDigits = lease.takeLongs(length);
+        firstRuns = new int[Math.ceilDiv(grouping.getCount(), BLOCK_LENGTH)];
+        endRuns = new int[firstRuns.length];
+        for (int block = 0, end = 0, first = 0; block < firstRuns.length; block++) {
+            // Only the last of disjoint runs can continue in the next block.
+            first = grouping.mayOverlap() ? first : Math.max(0, end - 1);
+            first = Indexes.findFirstGreater(
+                    grouping.getRunEnds(), first, grouping.getRunCount(), block * BLOCK_LENGTH);
+            end = Indexes.findFirstGreater(
+                    grouping.getRunStarts(), end, grouping.getRunCount(), (block + 1) * BLOCK_LENGTH - 1);
+            firstRuns[block] = first;
+            endRuns[block] = end;
+        }
     }
 
     void addValues(Addends addends, ExactSums sums) {
@@ -70,11 +87,11 @@ final class SumAdder {
     @SuppressWarnings("ReferenceEquality") // A square has the same object as both factors.
     private void addTerms(
             Addends left, @Nullable Addends right, boolean errors, double bound, int unitExponent, ExactSums sums) {
-        firstRun = 0;
-        endRun = 0;
+
         for (blockStart = 0; bound > 0 && blockStart < grouping.getCount(); blockStart += BLOCK_LENGTH) {
             blockLength = Math.min(BLOCK_LENGTH, grouping.getCount() - blockStart);
-            findBlockRuns();
+            firstRun = firstRuns[blockStart / BLOCK_LENGTH];
+            endRun = endRuns[blockStart / BLOCK_LENGTH];
             if (right == null && left.floats() == null) {
                 addBlock(left.doubles(), blockStart, bound, unitExponent, sums);
                 continue;
@@ -88,13 +105,6 @@ final class SumAdder {
             }
             addBlock(terms, 0, bound, unitExponent, sums);
         }
-    }
-
-    private void findBlockRuns() {
-        int[] starts = grouping.getRunStarts();
-        int[] ends = grouping.getRunEnds();
-        firstRun = Indexes.findFirstGreater(ends, firstRun, grouping.getRunCount(), blockStart);
-        endRun = Indexes.findFirstGreater(starts, endRun, grouping.getRunCount(), blockStart + blockLength - 1);
     }
 
     private void addBlock(double[] values, int start, double bound, int unitExponent, ExactSums sums) {

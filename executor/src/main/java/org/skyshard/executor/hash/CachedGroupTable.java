@@ -20,6 +20,9 @@ public final class CachedGroupTable {
     /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
     private static final double MINIMUM_DENSE_FRACTION = 0.3;
 
+    /** These first rows give the ranges of a cache that serves the rest of a large first batch. */
+    private static final int FIRST_SAMPLE_ROW_COUNT = 256;
+
     private final GroupTable table;
     private final int keyCount;
     private @Nullable DenseGroupCache denseCache;
@@ -51,8 +54,12 @@ public final class CachedGroupTable {
 
     /** As {@link #insertRows}, for the selected ones of {@code rowCount} rows. */
     public void insertSelection(List<ColumnVector> keys, Selection selection, int rowCount, int[] groupIds) {
-        DenseGroupCache cache = denseCache;
         int count = selection.getCount();
+        if (table.getGroupCount() == 0 && count > 2 * FIRST_SAMPLE_ROW_COUNT) {
+            insertRows(keys, selection.getRows(), FIRST_SAMPLE_ROW_COUNT, groupIds);
+            replaceCache();
+        }
+        DenseGroupCache cache = denseCache;
         if (cache == null || count < Math.max(MINIMUM_CACHED_ROW_COUNT, MINIMUM_DENSE_FRACTION * rowCount)) {
             insertRows(keys, selection.getRows(), count, groupIds);
             return;
@@ -118,10 +125,13 @@ public final class CachedGroupTable {
 
     /** The rows that a better cache might have served pay for the attempt to create one. */
     private void reviewCache() {
-        int groupCount = table.getGroupCount();
-        if (uncachedRowCount <= (long) (groupCount + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
-            return;
+        if (uncachedRowCount > (long) (table.getGroupCount() + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
+            replaceCache();
         }
+    }
+
+    private void replaceCache() {
+        int groupCount = table.getGroupCount();
         int[] groups = IntStream.range(0, groupCount).toArray();
         List<ColumnVector> groupKeys = new ArrayList<>();
         for (int key = 0; key < keyCount; key++) {
@@ -134,5 +144,6 @@ public final class CachedGroupTable {
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
         uncachedRowCount = 0;
+        table.setSparse(denseCache == null);
     }
 }

@@ -30,6 +30,7 @@ public final class GroupTable {
     /** Pairs of a hash and a group ID plus one; an ID word of zero marks an empty slot. */
     private long[] slots = new long[2 * INITIAL_SLOT_COUNT];
 
+    private boolean sparse = true;
     private int groupCapacity;
     private int groupCount;
 
@@ -91,6 +92,11 @@ public final class GroupTable {
         slots = new long[2 * INITIAL_SLOT_COUNT];
         groupCapacity = 0;
         groupCount = 0;
+    }
+
+    /** A table that is rarely probed saves memory by growing without being sparse. */
+    void setSparse(boolean sparse) {
+        this.sparse = sparse;
     }
 
     /** Has an element at the index of each string key. */
@@ -182,7 +188,7 @@ public final class GroupTable {
             }
         }
         int slotCount = slots.length / 2;
-        groupCapacity = slotCount < SPARSE_SLOT_COUNT ? slotCount / 8 : slotCount / 2;
+        groupCapacity = sparse && slotCount < SPARSE_SLOT_COUNT ? slotCount / 8 : slotCount / 2;
         resizeGroupWords(wordCount);
     }
 

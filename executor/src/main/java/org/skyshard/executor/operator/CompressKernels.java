@@ -9,7 +9,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Copies the selected ones among the first {@code rowCount} elements of an array to the start of another, which needs
- * {@link ArrayLease#PADDING}. Unless few rows are selected, this reads the bitmap and needs no list of rows. The target
+ * {@link ArrayLease#PADDING}. If many rows are selected, this reads the bitmap and needs no list of rows. The target
  * may be the source.
  */
 public final class CompressKernels {
@@ -135,7 +135,7 @@ public final class CompressKernels {
     }
 
     private static boolean isFasterThanGather(Selection selection, int rowCount, int laneCount) {
-        return 3L * laneCount * selection.getCount() > 4L * rowCount;
+        return 3L * laneCount * selection.getCount() > 8L * rowCount;
     }
 
     private static int[] createPermutations(int intsPerElement) {

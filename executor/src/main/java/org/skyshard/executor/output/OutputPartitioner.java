@@ -12,6 +12,7 @@ import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.PartitionBuffer;
 import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
@@ -27,6 +28,9 @@ public final class OutputPartitioner implements Operator {
     private final List<DataType> types;
     private final ExecutionContext context;
     private final OutputSink sink;
+
+    /** A partial aggregate emits few batches, whose serialized states are costly to copy. */
+    private final boolean writesStates;
     /** The rows of an output with one partition. */
     private final BatchBuilder pendingRows;
     /** The rows of an output with several partitions. */
@@ -40,6 +44,8 @@ public final class OutputPartitioner implements Operator {
         this.stage = stage;
         this.context = context;
         this.sink = sink;
+        writesStates =
+                stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
         pendingRows = new BatchBuilder(types);
         StageOutput output = stage.getOutput();
@@ -58,7 +64,7 @@ public final class OutputPartitioner implements Operator {
                     batch.getSelection().getRows(),
                     partitions,
                     count);
-        } else if (count == batch.getRowCount() && count >= DIRECT_ROW_COUNT) {
+        } else if (count == batch.getRowCount() && (count >= DIRECT_ROW_COUNT || writesStates)) {
             writePendingRows();
             sink.write(0, RowCopier.viewColumns(batch, types.size()));
         } else {
