@@ -6,6 +6,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.operator.ArrayLease;
 
@@ -41,6 +42,15 @@ record Addends(
             ValueKernels.Magnitudes magnitudes =
                     ValueKernels.maskValues(rows.gatherValues(values, floats), count, valid, floats);
             return List.of(createFromMagnitudes(floats, NO_DOUBLES, magnitudes, Float.PRECISION));
+        }
+        if (column instanceof IntColumn(int[] values, long[] _)) {
+            rows.excludeNulls(column, valid);
+            float[] floats = lease.takeFloats(count);
+            ValueKernels.convertToFloats(rows.gatherValues(values, lease.takeInts(count)), count, floats);
+            double bound = ValueKernels.maskValues(floats, count, valid, floats).maximum();
+            if (bound < 1 << Float.PRECISION) {
+                return List.of(new Addends(floats, NO_DOUBLES, bound, 0, 0, Float.PRECISION));
+            }
         }
         double[] doubles = lease.takeDoubles(count);
         if (column instanceof DoubleColumn(double[] values)) {

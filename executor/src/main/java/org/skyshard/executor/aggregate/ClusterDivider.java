@@ -51,7 +51,7 @@ public final class ClusterDivider {
         }
         CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
-            return divideByCodes(codes, clusters, batch, groupedRows);
+            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows);
         }
         int[] rows = batch.getSelection().getRows();
         int[] ids = lease.takeInts(count);
@@ -67,16 +67,15 @@ public final class ClusterDivider {
     }
 
     /** Orders the rows by code, and finds each group's extent by counting bits. */
-    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, RowBatch batch, int[] groupedRows) {
-        int[] codeOffsets =
-                codes.concatenateRows(batch.getSelection(), groupedRows).offsets();
+    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows) {
+        int[] codeOffsets = codes.concatenateRows(groupedRows).offsets();
         int clusterCount = clusters.getCount();
         int[] offsets = new int[codes.bitmaps().size() * clusterCount + 1];
         int[] segmentGroups = new int[offsets.length];
         int[] groupOffsets = new int[clusterCount + 1];
         int segmentCount = 0;
         for (int code = 0; code < codes.bitmaps().size(); code++) {
-            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batch.getRowCount());
+            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batchRowCount);
             int previousEnd = codeOffsets[code];
             for (int cluster = 0; cluster < clusterCount; cluster++) {
                 int end = codeOffsets[code] + ranks.countBefore(clusters.endRows()[cluster]);

@@ -17,15 +17,12 @@ import org.skyshard.executor.spill.RowCopier;
  * @param bitmaps the selected rows of each code that occurs
  * @param sampleRows one of those rows for each
  */
-record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows, BytesColumn column) {
+record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows) {
     private static final int MAXIMUM_CODE_COUNT = 12;
     /** The cost is proportional to the codes times the rows of the batch, selected or not. */
     private static final int CODE_ROWS_PER_SELECTED_ROW = 32;
 
     private static final int MINIMUM_ROW_COUNT = 128;
-
-    /** Listing the set ones of this many bits costs as much as moving one row in a counting sort. */
-    private static final int BITS_PER_MOVED_ROW = ValueKernels.NARROW_LANES / 2;
 
     /** Returns null unless the keys are one such column, and enough rows are selected to amortize the cost. */
     static @Nullable CodeBitmaps divideRows(RowBatch batch, List<Integer> keyColumns) {
@@ -59,7 +56,7 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows, BytesColumn column) {
                 bitmaps.add(bitmap);
             }
         }
-        return new CodeBitmaps(bitmaps, sampleRows, column);
+        return new CodeBitmaps(bitmaps, sampleRows);
     }
 
     /** Returns the table's group of each bitmap. Several codes may have the same string, and so the same group. */
@@ -69,36 +66,15 @@ record CodeBitmaps(List<long[]> bitmaps, int[] sampleRows, BytesColumn column) {
         return groups;
     }
 
-    /** Writes the selected rows of one bitmap after another, and returns the segment of each. The output needs padding. */
-    Segments concatenateRows(Selection selection, int[] output) {
+    /** Writes the rows of one bitmap after another, and returns the segment of each. The output needs padding. */
+    Segments concatenateRows(int[] output) {
         int[] offsets = new int[bitmaps.size() + 1];
-        long bitCount = (long) Long.SIZE * bitmaps.getFirst().length * bitmaps.size();
-        if (bitCount < (long) BITS_PER_MOVED_ROW * selection.getCount()) {
-            for (int index = 0; index < bitmaps.size(); index++) {
-                offsets[index + 1] = RowIndexKernels.convertBitmap(
-                        bitmaps.get(index), Long.SIZE * bitmaps.get(index).length, output, offsets[index]);
-            }
-            return new Segments(offsets, bitmaps.size());
-        }
-        int[] codes = column.codes();
-        int[] cursors = new int[column.dictionary().size() + 1];
         for (int index = 0; index < bitmaps.size(); index++) {
-            cursors[codes[sampleRows[index]] + 1] = offsets[index];
-            offsets[index + 1] = offsets[index] + countBits(bitmaps.get(index));
-        }
-        int[] rows = selection.getRows();
-        for (int i = 0, count = selection.getCount(); i < count; i++) {
-            output[cursors[codes[rows[i]] + 1]++] = rows[i];
+            long[] bitmap = bitmaps.get(index);
+            offsets[index + 1] =
+                    RowIndexKernels.convertBitmap(bitmap, Long.SIZE * bitmap.length, output, offsets[index]);
         }
         return new Segments(offsets, bitmaps.size());
-    }
-
-    private static int countBits(long[] bitmap) {
-        int count = 0;
-        for (long word : bitmap) {
-            count += Long.bitCount(word);
-        }
-        return count;
     }
 
     private static long[][] findCodes(BytesColumn column, int rowCount) {

@@ -111,9 +111,16 @@ final class CountAccumulator implements Accumulator {
             for (int run = 0; run < grouping.getRunCount(); run++) {
                 output[groups[run]] += ends[run] - starts[run];
             }
-        } else if (grouping.mayOverlap()) {
-            for (int run = 0; run < grouping.getRunCount(); run++) {
-                output[groups[run]] += ranks.countBefore(ends[run]) - ranks.countBefore(starts[run]);
+        } else if (grouping.hasShortRuns()) {
+            try (ArrayLease lease = new ArrayLease()) {
+                int[] positionRanks = lease.takeInts(grouping.getCount());
+                for (int i = 0, rank = 0, count = grouping.getCount(); i <= count; i++) {
+                    positionRanks[i] = rank;
+                    rank += (int) (valid[i >>> 6] >>> i) & 1;
+                }
+                for (int run = 0; run < grouping.getRunCount(); run++) {
+                    output[groups[run]] += positionRanks[ends[run]] - positionRanks[starts[run]];
+                }
             }
         } else {
             for (int run = 0, previousRank = 0; run < grouping.getRunCount(); run++) {

@@ -46,9 +46,7 @@ final class GroupAssigner {
         if (codes != null) {
             int[] groupedRows = lease.takeInts(count);
             return assignSegments(
-                    groupedRows,
-                    codes.concatenateRows(selection, groupedRows),
-                    codes.insertKeys(batch, keyColumns, table));
+                    groupedRows, codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
         }
         InputRows rows = InputRows.createFromSelection(selection, batch.getRowCount());
         if (expectsRuns) {

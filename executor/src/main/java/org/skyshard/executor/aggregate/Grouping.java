@@ -12,6 +12,7 @@ import org.skyshard.common.vector.Prefetch;
  */
 final class Grouping {
 
+    private static final int SHORT_RUN_LENGTH = 4;
     private static final int[] NO_RUNS = {};
 
     private final int count;
@@ -58,8 +59,9 @@ final class Grouping {
         return grouping;
     }
 
-    boolean mayOverlap() {
-        return mayOverlap;
+    /** Returns true if the runs are so many that a scalar pass over the positions costs less than vector steps for each run. */
+    boolean hasShortRuns() {
+        return mayOverlap || (long) SHORT_RUN_LENGTH * runCount > count;
     }
 
     int getCount() {

@@ -194,6 +194,24 @@ final class InputRows {
         return buffer;
     }
 
+    /** As {@link #gatherValues(float[], float[])}. */
+    int[] gatherValues(int[] values, int[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
+    }
+
     /** Reads a BOOLEAN, integer or TIMESTAMP column, and clears its NULL positions in {@code valid}. */
     void gatherLongs(ColumnVector column, long[] output, long[] valid) {
         if (column instanceof IntColumn(int[] values, long[] _)) {
@@ -210,21 +228,11 @@ final class InputRows {
     }
 
     private void gatherIntegers(int[] values, long[] output) {
-        if (selection != null) {
-            try (ArrayLease lease = new ArrayLease()) {
-                int[] source = dense ? values : lease.takeInts(count);
-                if (!dense) {
-                    CompressKernels.compressValues(values, selection, batchRowCount, source);
-                }
-                for (int i = 0; i < count; i++) {
-                    output[i] = source[i];
-                }
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] source = gatherValues(values, lease.takeInts(count));
+            for (int i = 0; i < count; i++) {
+                output[i] = source[i];
             }
-            return;
-        }
-        int[] indexes = getRows();
-        for (int i = 0; i < count; i++) {
-            output[i] = values[indexes[i]];
         }
     }
 

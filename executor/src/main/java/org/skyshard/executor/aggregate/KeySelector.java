@@ -9,7 +9,7 @@ import org.skyshard.executor.operator.ArrayLease;
  */
 final class KeySelector {
     /** Up to this length, ranking all prefixes is faster than partitioning them further. */
-    private static final int RANKED_LENGTH = 3 * ValueKernels.NARROW_LANES;
+    private static final int RANKED_LENGTH = PrefixKernels.PASS_LENGTH;
 
     private final long[] keys;
     private final int firstIndex;

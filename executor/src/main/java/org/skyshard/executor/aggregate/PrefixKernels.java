@@ -17,13 +17,23 @@ import org.skyshard.executor.operator.ArrayLease;
  * vector. Arrays need {@link ArrayLease#PADDING}.
  */
 final class PrefixKernels {
+    /** The bits above these, except the sign, can tell several segments apart. */
+    private static final int PREFIX_BITS = 28;
+
+    static final int MAXIMUM_PREFIX = (1 << PREFIX_BITS) - 1;
+    static final int TAG_COUNT = 1 << Integer.SIZE - 1 - PREFIX_BITS;
+
+    /** The most prefixes that {@link #rankPrefixes} ranks in one pass. */
+    static final int PASS_LENGTH = 3 * NARROW_LANES;
+
+    private static final int SIGN_BIT = Integer.SIZE - 1;
     private static final int[] LANE_INDEXES = IntVector.zero(INTS).addIndex(1).toArray();
 
     private PrefixKernels() {}
 
     /**
      * Writes the prefixes of {@code keys[i] ^ inversion} for {@code count} keys from {@code start} on: their leading bits within the
-     * range that they span, which leaves 0 and Integer.MAX_VALUE unused.
+     * range that they span, which leaves 0 and {@link #MAXIMUM_PREFIX} unused.
      *
      * @param valid the keys that count, from bit 0 on; the others get {@code nullPrefix}
      * @return true if only equal keys have equal prefixes
@@ -47,7 +57,7 @@ final class PrefixKernels {
             minimum = Math.min(minimum, extrema[lane]);
             maximum = Math.max(maximum, extrema[LANES + lane]);
         }
-        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - (Integer.SIZE - 2));
+        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - (PREFIX_BITS - 1));
         for (int i = 0; i < count; i += NARROW_LANES) {
             long bits = valid[i >>> 6] >>> i;
             LongVector first = shiftKeys(LongVector.fromArray(LONGS, keys, start + i), inversion, minimum, shift);
@@ -59,6 +69,15 @@ final class PrefixKernels {
                     .intoArray(prefixes, i);
         }
         return shift == 0;
+    }
+
+    /** Copies {@link #PASS_LENGTH} prefixes from {@code start} on, which then follow all those with a lesser tag. */
+    static void tagPrefixes(int[] prefixes, int start, int tag, int[] output) {
+        for (int i = 0; i < PASS_LENGTH; i += NARROW_LANES) {
+            IntVector.fromArray(INTS, prefixes, start + i)
+                    .or(tag << PREFIX_BITS)
+                    .intoArray(output, start + i);
+        }
     }
 
     /** Returns true if each prefix in [start, end) is less than the next. */
@@ -76,7 +95,7 @@ final class PrefixKernels {
 
     /**
      * Writes for each prefix in [start, end) the number of lesser ones, from index 0 on. This is quadratic but free of
-     * branches, and faster than sorting up to a few hundred prefixes.
+     * branches, and faster than sorting up to a few hundred prefixes. The sign of a difference is the comparison.
      */
     static void rankPrefixes(int[] prefixes, int start, int end, int[] ranks) {
         int i = start;
@@ -89,9 +108,9 @@ final class PrefixKernels {
             IntVector thirdRanks = firstRanks;
             for (int other = start; other < end; other++) {
                 IntVector prefix = IntVector.broadcast(INTS, prefixes[other]);
-                firstRanks = firstRanks.add(testLess(prefix, first));
-                secondRanks = secondRanks.add(testLess(prefix, second));
-                thirdRanks = thirdRanks.add(testLess(prefix, third));
+                firstRanks = firstRanks.add(prefix.sub(first).lanewise(VectorOperators.LSHR, SIGN_BIT));
+                secondRanks = secondRanks.add(prefix.sub(second).lanewise(VectorOperators.LSHR, SIGN_BIT));
+                thirdRanks = thirdRanks.add(prefix.sub(third).lanewise(VectorOperators.LSHR, SIGN_BIT));
             }
             firstRanks.intoArray(ranks, i - start);
             secondRanks.intoArray(ranks, i - start + NARROW_LANES);
@@ -104,8 +123,8 @@ final class PrefixKernels {
             IntVector secondRanks = firstRanks;
             for (int other = start; other < end; other++) {
                 IntVector prefix = IntVector.broadcast(INTS, prefixes[other]);
-                firstRanks = firstRanks.add(testLess(prefix, first));
-                secondRanks = secondRanks.add(testLess(prefix, second));
+                firstRanks = firstRanks.add(prefix.sub(first).lanewise(VectorOperators.LSHR, SIGN_BIT));
+                secondRanks = secondRanks.add(prefix.sub(second).lanewise(VectorOperators.LSHR, SIGN_BIT));
             }
             firstRanks.intoArray(ranks, i - start);
             secondRanks.intoArray(ranks, i - start + NARROW_LANES);
@@ -172,10 +191,5 @@ final class PrefixKernels {
 
     private static VectorMask<Integer> maskFirstLanes(int laneCount) {
         return IntVector.fromArray(INTS, LANE_INDEXES, 0).lt(laneCount);
-    }
-
-    /** Returns 1 in the lanes where the left prefix is less, and 0 in the others. */
-    private static IntVector testLess(IntVector left, IntVector right) {
-        return left.sub(right).lanewise(VectorOperators.LSHR, Integer.SIZE - 1);
     }
 }

@@ -47,10 +47,16 @@ public final class SegmentSorter {
         boolean tiesAreFinal =
                 computePrefixes(column, key, InputRows.createFromList(rows, count), prefixes) && keys.size() == 1;
         int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
+        Segments ranked = segments;
+        if (count < segments.count() * (PrefixKernels.PASS_LENGTH / 2L)) {
+            int[] taggedPrefixes = lease.takeInts(count);
+            ranked = joinShortSegments(segments, prefixes, taggedPrefixes, lease);
+            prefixes = taggedPrefixes;
+        }
         IntArrayList unfinished = new IntArrayList();
-        for (int segment = 0; segment < segments.count(); segment++) {
-            int start = segments.offsets()[segment];
-            int end = segments.offsets()[segment + 1];
+        for (int segment = 0; segment < ranked.count(); segment++) {
+            int start = ranked.offsets()[segment];
+            int end = ranked.offsets()[segment + 1];
             if (PrefixKernels.isIncreasing(prefixes, start, end)) {
                 continue;
             }
@@ -68,6 +74,33 @@ public final class SegmentSorter {
         return sorted;
     }
 
+    /**
+     * Joins consecutive segments that one pass can rank, since each loop over a segment costs a mispredicted branch. Their tagged prefixes keep them apart.
+     */
+    private static Segments joinShortSegments(
+            Segments segments, int[] prefixes, int[] taggedPrefixes, ArrayLease lease) {
+        int[] offsets = lease.takeInts(segments.count());
+        int joinedCount = 0;
+        for (int segment = 0, joinedStart = 0, tag = PrefixKernels.TAG_COUNT;
+                segment < segments.count();
+                segment++, tag++) {
+            int start = segments.offsets()[segment];
+            int end = segments.offsets()[segment + 1];
+            int startsMask = (joinedStart + PrefixKernels.PASS_LENGTH - end | PrefixKernels.TAG_COUNT - 1 - tag) >> 31;
+            offsets[joinedCount] = start;
+            joinedCount -= startsMask;
+            joinedStart += start - joinedStart & startsMask;
+            tag &= ~startsMask;
+            int position = start;
+            do {
+                PrefixKernels.tagPrefixes(prefixes, position, tag, taggedPrefixes);
+                position += PrefixKernels.PASS_LENGTH;
+            } while (position < end);
+        }
+        offsets[joinedCount] = segments.getPositionCount();
+        return new Segments(offsets, joinedCount);
+    }
+
     /** Returns true if only equal values have equal prefixes. */
     private static boolean computePrefixes(ColumnVector column, SortKey key, InputRows rows, int[] prefixes) {
         try (ArrayLease lease = new ArrayLease()) {
@@ -79,7 +112,7 @@ public final class SegmentSorter {
                     rows.getCount(),
                     valid,
                     key.getDescending() ? -1 : 0,
-                    key.getNullsFirst() ? 0 : Integer.MAX_VALUE,
+                    key.getNullsFirst() ? 0 : PrefixKernels.MAXIMUM_PREFIX,
                     prefixes);
         }
     }

@@ -45,8 +45,8 @@ final class SumAdder {
         firstRuns = new int[Math.ceilDiv(grouping.getCount(), BLOCK_LENGTH)];
         endRuns = new int[firstRuns.length];
         for (int block = 0, end = 0, first = 0; block < firstRuns.length; block++) {
-            // Only the last of disjoint runs can continue in the next block.
-            first = grouping.mayOverlap() ? first : Math.max(0, end - 1);
+            // Long runs are disjoint, so only the last one can continue in the next block.
+            first = grouping.hasShortRuns() ? first : Math.max(0, end - 1);
             first = Indexes.findFirstGreater(
                     grouping.getRunEnds(), first, grouping.getRunCount(), block * BLOCK_LENGTH);
             end = Indexes.findFirstGreater(
@@ -111,21 +111,21 @@ final class SumAdder {
         int endExponent = Math.getExponent(bound) + 1;
         int limbIndex = sums.getLimbIndex(endExponent - 1);
         int exponent = sums.getLimbExponent(limbIndex);
-        boolean hasRuns = grouping.hasRuns();
+        boolean hasLongRuns = grouping.hasRuns() && !grouping.hasShortRuns();
         if (exponent <= unitExponent) {
-            SumKernels.convertValues(values, start, blockLength, exponent, hasRuns, highDigits);
+            SumKernels.convertValues(values, start, blockLength, exponent, hasLongRuns, highDigits);
             addDigits(highDigits, limbIndex, endExponent - exponent, sums);
             return;
         }
         // Shifting the sum of a run is cheap, so its digits may start at the first bit instead of at a limb.
-        boolean aligned = !hasRuns || exponent - LIMB_BITS <= unitExponent;
+        boolean aligned = !hasLongRuns || exponent - LIMB_BITS <= unitExponent;
         exponent = aligned ? exponent : endExponent - LIMB_BITS;
         boolean inexact = SumKernels.splitValues(
                 values,
                 start,
                 blockLength,
                 exponent,
-                hasRuns,
+                hasLongRuns,
                 exponent - LIMB_BITS > unitExponent,
                 highDigits,
                 lowDigits);
@@ -147,12 +147,37 @@ final class SumAdder {
 
     /** The magnitude of a digit is at most 2^digitBitCount. */
     private void addDigits(long[] digits, int limbIndex, int digitBitCount, ExactSums sums) {
-        if (grouping.hasRuns()) {
+        if (grouping.hasShortRuns()) {
+            addShortRunDigits(digits, limbIndex, sums);
+        } else if (grouping.hasRuns()) {
             addRunDigits(digits, limbIndex, sums);
         } else if (Long.bitCount(SumKernels.findNonzeroDigits(digits, 0)) <= SPARSE_DIGITS_PER_WORD) {
             addSparseDigits(digits, limbIndex, sums);
         } else {
             addRowDigits(digits, limbIndex, digitBitCount, sums);
+        }
+    }
+
+    /** Takes differences of prefix sums, which replace the digits. */
+    private void addShortRunDigits(long[] digits, int limbIndex, ExactSums sums) {
+        long prefixSum = 0;
+        for (int i = 0, end = blockLength; i <= end; i++) {
+            long digit = digits[i];
+            digits[i] = prefixSum;
+            prefixSum += digit;
+        }
+        int[] starts = grouping.getRunStarts();
+        int[] ends = grouping.getRunEnds();
+        int[] groups = grouping.getRunGroups();
+        long[] limb = sums.getLimb(limbIndex);
+        long carryBits = 0;
+        for (int run = firstRun; run < endRun; run++) {
+            long digit = digits[Math.min(ends[run] - blockStart, blockLength)]
+                    - digits[Math.max(starts[run] - blockStart, 0)];
+            carryBits |= ExactSums.addWithoutCarry(limb, groups[run], digit);
+        }
+        if (ExactSums.needsCarry(carryBits)) {
+            sums.propagateCarries(limbIndex, groups, firstRun, endRun);
         }
     }
 

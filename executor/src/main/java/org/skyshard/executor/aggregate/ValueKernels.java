@@ -110,6 +110,13 @@ final class ValueKernels {
                 : new Magnitudes(Float.intBitsToFloat(maximum), Float.intBitsToFloat(minimum));
     }
 
+    /** Rounds the integers whose magnitude exceeds 2^24. */
+    static void convertToFloats(int[] integers, int count, float[] output) {
+        for (int i = 0; i < count; i += NARROW_LANES) {
+            ((FloatVector) IntVector.fromArray(INTS, integers, i).convert(VectorOperators.I2F, 0)).intoArray(output, i);
+        }
+    }
+
     /** Converts {@code count} values from {@code offset} on, to the start of the output. */
     static void widenFloats(float[] values, int offset, int count, double[] output) {
         for (int i = 0; i < count; i += LANES) {

@@ -188,7 +188,8 @@ public final class GroupTable {
             }
         }
         int slotCount = slots.length / 2;
-        groupCapacity = sparse && slotCount < SPARSE_SLOT_COUNT ? slotCount / 8 : slotCount / 2;
+        groupCapacity =
+                sparse && slotCount < SPARSE_SLOT_COUNT ? Math.max(slotCount / 8, 2 * groupCount) : slotCount / 2;
         resizeGroupWords(wordCount);
     }
 

@@ -90,14 +90,19 @@ final class Frames {
         Segments peers = unit == WindowCall.FrameUnit.ROWS ? null : ordered.getPeerGroups();
         int[] peerIndexes = peers == null ? null : peers.computeSegmentIndexes();
         int[] offsets = ordered.getPartitions().offsets();
-        int[] bounds = new int[ordered.getCount()];
+        int[] bounds =
+                Indexes.createSequence(Math.clamp(shift, -ordered.getCount(), ordered.getCount()), ordered.getCount());
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
             int start = offsets[partition];
             int end = offsets[partition + 1];
             int limitedShift = Math.clamp(shift, start - end, end - start);
             if (peers == null || peerIndexes == null) {
-                for (int i = start; i < end; i++) {
-                    bounds[i] = Math.max(start, Math.min(end, i + limitedShift));
+                // Only the bounds near one end of the partition lie outside it.
+                for (int i = start; i < start - limitedShift; i++) {
+                    bounds[i] = start;
+                }
+                for (int i = end - limitedShift; i < end; i++) {
+                    bounds[i] = end;
                 }
             } else {
                 for (int i = start; i < end; i++) {
