@@ -78,6 +78,15 @@ record Addends(
                         extractField(integers, count, valid, 32, true), extractField(integers, count, valid, 0, false));
     }
 
+    /** Writes zero at the positions that are not in {@code valid}. */
+    void excludeValues(int count, long[] valid) {
+        if (floats == null) {
+            ValueKernels.maskValues(doubles, count, valid, doubles);
+        } else {
+            ValueKernels.maskValues(floats, count, valid, floats);
+        }
+    }
+
     double getValue(int position) {
         return floats == null ? doubles[position] : floats[position];
     }

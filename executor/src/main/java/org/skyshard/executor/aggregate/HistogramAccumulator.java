@@ -20,6 +20,7 @@ import org.skyshard.plan.PlanTypes;
 final class HistogramAccumulator implements Accumulator {
 
     private static final int BYTES_PER_GROUP = 256;
+    private static final int MINIMUM_MEAN_RUN_LENGTH = 32;
 
     private final DataType type;
     private final boolean exact;
@@ -52,6 +53,13 @@ final class HistogramAccumulator implements Accumulator {
         totalCounts.addPositions(grouping, valid);
         if (arguments.size() > 1) {
             excludeOutsideBounds(keys, arguments, rows, grouping, valid, lease);
+        }
+        if (!exact
+                && arguments.size() == 1
+                && grouping.hasRuns()
+                && count / grouping.getRunCount() >= MINIMUM_MEAN_RUN_LENGTH) {
+            addRuns(keys, grouping, valid);
+            return;
         }
         int[] groupIds = grouping.getGroupIds();
         for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
@@ -107,6 +115,16 @@ final class HistogramAccumulator implements Accumulator {
         return histogramBytes + (long) histograms.size() * BYTES_PER_GROUP;
     }
 
+    private void addRuns(long[] keys, Grouping grouping, long[] valid) {
+        KeyKernels.compressKeys(keys, grouping.getCount(), valid);
+        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        for (int run = 0, start = 0; run < grouping.getRunCount(); run++) {
+            int end = ranks.countBefore(grouping.getRunEnds()[run]);
+            histogramBytes += histograms.get(grouping.getRunGroups()[run]).addKeys(keys, start, end);
+            start = end;
+        }
+    }
+
     private void excludeOutsideBounds(
             long[] keys,
             List<ColumnVector> arguments,
@@ -115,9 +133,14 @@ final class HistogramAccumulator implements Accumulator {
             long[] valid,
             ArrayLease lease) {
         int count = rows.getCount();
-        double[] values = lease.takeDoubles(count);
-        for (int i = 0; i < count; i++) {
-            values[i] = OrderedKeys.convertToDouble(keys[i], type);
+        double[] values;
+        if (type == DataType.REAL || type == DataType.DOUBLE) {
+            values = rows.gatherDoubles(arguments.getFirst(), lease);
+        } else {
+            values = lease.takeDoubles(count);
+            for (int i = 0; i < count; i++) {
+                values[i] = (double) keys[i];
+            }
         }
         rows.excludeNulls(arguments.get(1), valid);
         double[] lowerBounds = rows.gatherDoubles(arguments.get(1), lease);

@@ -2,8 +2,10 @@ package org.skyshard.executor.aggregate;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Prefetch;
 
 /**
  * Counts {@link OrderedKeys} in buckets of equal {@code key >> shift}. Consecutive buckets form a page, and only pages
@@ -16,6 +18,12 @@ final class KeyHistogram {
     private static final int BYTES_PER_DIRECTORY_ENTRY = 64;
     private static final int ABSENT = -1;
 
+    /** Consecutive pages have consecutive slots, and those of negative keys have as many slots of their own. */
+    private static final int CACHE_SLOTS_PER_SIGN = BOUNDED_PAGE_LIMIT;
+
+    /** No page of a bounded histogram has this number. */
+    private static final long NO_PAGE = Long.MIN_VALUE;
+
     private final int pageBits;
     private final int pageLimit;
     /** Maps {@code key >> shift >> pageBits} to the index in {@link #counts} of the page's first bucket. */
@@ -23,6 +31,9 @@ final class KeyHistogram {
 
     private long[] counts = new long[0];
     private int shift;
+
+    /** A direct-mapped cache of {@link #pages}, for {@link #addKeys}: pairs of a page number and a start. Null until needed, and after a change of the shift. */
+    private long @Nullable [] pageCache;
 
     /** An exact histogram has one bucket for each distinct key; the other kind has a bounded size. */
     KeyHistogram(boolean exact) {
@@ -41,6 +52,24 @@ final class KeyHistogram {
         }
         counts[pageStart + ((int) bucket & (1 << pageBits) - 1)] += count;
         return 0;
+    }
+
+    /** Counts {@code keys[start, end)} in a bounded histogram, and returns the change of {@link #getRetainedBytes}. */
+    long addKeys(long[] keys, int start, int end) {
+        long previousBytes = getRetainedBytes();
+        Prefetch.loadArray(counts, end - start);
+        for (int i = start; i < end; i++) {
+            if (pageCache == null) {
+                pageCache = new long[4 * CACHE_SLOTS_PER_SIGN];
+                Arrays.fill(pageCache, NO_PAGE);
+            }
+            i = addCachedKeys(keys, i, end, pageCache);
+            if (i < end) {
+                addKey(keys[i], 1);
+                cachePage(keys[i] >> shift >> pageBits);
+            }
+        }
+        return getRetainedBytes() - previousBytes;
     }
 
     /** Writes the shift, the page count, and each page's number and counts, in ascending order. */
@@ -91,7 +120,35 @@ final class KeyHistogram {
     }
 
     long getRetainedBytes() {
-        return 8L * counts.length + (long) BYTES_PER_DIRECTORY_ENTRY * pages.size();
+        return 8L * counts.length
+                + (long) BYTES_PER_DIRECTORY_ENTRY * pages.size()
+                + (pageCache == null ? 0 : 8L * pageCache.length);
+    }
+
+    /** Stops at the first key whose page is not cached, and returns its index. */
+    private int addCachedKeys(long[] keys, int start, int end, long[] cache) {
+        long[] bucketCounts = counts;
+        int bucketShift = shift;
+        for (int i = start; i < end; i++) {
+            long bucket = keys[i] >> bucketShift;
+            int slot = getCacheSlot(bucket >> BOUNDED_PAGE_BITS);
+            if (cache[slot] != bucket >> BOUNDED_PAGE_BITS) {
+                return i;
+            }
+            bucketCounts[(int) cache[slot + 1] + ((int) bucket & (1 << BOUNDED_PAGE_BITS) - 1)]++;
+        }
+        return end;
+    }
+
+    private void cachePage(long page) {
+        if (pageCache != null) {
+            pageCache[getCacheSlot(page)] = page;
+            pageCache[getCacheSlot(page) + 1] = pages.get(page);
+        }
+    }
+
+    private static int getCacheSlot(long page) {
+        return 2 * ((int) page & CACHE_SLOTS_PER_SIGN - 1 | (int) (page >> 63) & CACHE_SLOTS_PER_SIGN);
     }
 
     private void addToNewPage(long key, long count) {
@@ -121,6 +178,7 @@ final class KeyHistogram {
         pages = createDirectory();
         counts = new long[previousCounts.length];
         shift = newShift;
+        pageCache = null;
         for (long page : sorted) {
             for (int offset = 0, pageStart = previousPages.get(page); offset < 1 << pageBits; offset++) {
                 if (previousCounts[pageStart + offset] > 0) {

@@ -8,6 +8,9 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 
 /** Vector loops over {@link OrderedKeys}. They read and write whole vectors, so arrays need {@link ArrayLease#PADDING}. */
 final class KeyKernels {
@@ -69,5 +72,14 @@ final class KeyKernels {
                     << 1;
         }
         return changes;
+    }
+
+    /** Moves the valid keys to the start of the array, and returns their count. */
+    static int compressKeys(long[] keys, int count, long[] valid) {
+        Selection positions = new RowSelection().setBitmap(valid, count);
+        if (positions.getCount() < count) {
+            CompressKernels.compressValues(keys, positions, count, keys);
+        }
+        return positions.getCount();
     }
 }

@@ -1,8 +1,8 @@
 package org.skyshard.executor.aggregate;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
@@ -17,6 +17,7 @@ final class MomentAccumulator implements Accumulator {
     private static final int INFINITY_FLAG_BITS = 2;
 
     private final int argumentCount;
+    private final int neededProducts;
     private final CountAccumulator counts = new CountAccumulator();
     /** The sums of the arguments, then those of the products (0, 0), (0, 1) and (1, 1), as far as they are needed. */
     private final ExactSums[] sums;
@@ -25,9 +26,11 @@ final class MomentAccumulator implements Accumulator {
 
     private int combinedFlags;
 
-    MomentAccumulator(int argumentCount, boolean withProducts) {
+    /** Bit i of {@code neededProducts} stands for the i-th product. The others stay zero. */
+    MomentAccumulator(int argumentCount, int neededProducts) {
+        this.neededProducts = neededProducts;
         this.argumentCount = argumentCount;
-        sums = new ExactSums[argumentCount + (withProducts ? 2 * argumentCount - 1 : 0)];
+        sums = new ExactSums[argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0)];
         for (int index = 0; index < sums.length; index++) {
             sums[index] = new ExactSums(index < argumentCount ? 1 : 2);
         }
@@ -46,13 +49,9 @@ final class MomentAccumulator implements Accumulator {
     public void addRows(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         SumAdder adder = new SumAdder(grouping, lease);
-        List<List<Addends>> components = new ArrayList<>(argumentCount);
-        if (argumentCount > 1) {
-            rows.excludeNulls(arguments.get(1), valid);
-        }
+        List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
         for (int argument = 0; argument < argumentCount; argument++) {
 
-            components.add(Addends.gatherComponents(arguments.get(argument), rows, valid, lease));
             for (Addends addends : components.get(argument)) {
                 adder.addValues(addends, sums[argument]);
                 if (Double.isInfinite(addends.bound())) {
@@ -62,6 +61,9 @@ final class MomentAccumulator implements Accumulator {
         }
         counts.addPositions(grouping, valid);
         for (int product = 0; product < sums.length - argumentCount; product++) {
+            if ((neededProducts >> product & 1) == 0) {
+                continue;
+            }
             for (Addends left : components.get(product / 2)) {
                 for (Addends right : components.get((product + 1) / 2)) {
                     adder.addProducts(left, right, sums[argumentCount + product]);
@@ -145,6 +147,21 @@ final class MomentAccumulator implements Accumulator {
         int flags = infinities[group] >> INFINITY_FLAG_BITS * argument;
         return ((flags & POSITIVE_INFINITY) == 0 ? 0 : Double.POSITIVE_INFINITY)
                 + ((flags & NEGATIVE_INFINITY) == 0 ? 0 : Double.NEGATIVE_INFINITY);
+    }
+
+    /** Returns the components of each argument, which are zero wherever any argument is NULL. */
+    private static List<List<Addends>> gatherArguments(
+            List<ColumnVector> arguments, InputRows rows, long[] valid, ArrayLease lease) {
+        List<Addends> first = Addends.gatherComponents(arguments.getFirst(), rows, valid, lease);
+        if (arguments.size() == 1) {
+            return List.of(first);
+        }
+        long[] validInFirst = Arrays.copyOf(valid, Bitmaps.getWordCount(rows.getCount()));
+        List<Addends> second = Addends.gatherComponents(arguments.get(1), rows, valid, lease);
+        if (!Arrays.equals(validInFirst, 0, validInFirst.length, valid, 0, validInFirst.length)) {
+            first.forEach(addends -> addends.excludeValues(rows.getCount(), valid));
+        }
+        return List.of(first, second);
     }
 
     private void flagInfinities(int argument, Addends addends, Grouping grouping) {

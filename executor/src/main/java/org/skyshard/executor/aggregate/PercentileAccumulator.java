@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate;
 
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.BatchBuilder;
@@ -8,15 +9,15 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.ArrayLease;
-import org.skyshard.executor.operator.CompressKernels;
-import org.skyshard.executor.operator.RowSelection;
-import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 
 /** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
 final class PercentileAccumulator implements ValueRetainingAccumulator {
+    /** One selector serves as many groups as fit the cache. */
+    private static final int SELECTOR_KEY_COUNT = 4096;
+
     private final DataType type;
     private GroupedKeys values = new GroupedKeys();
     private int capacity;
@@ -35,8 +36,9 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
         if (grouping.hasRuns() && rows.getCount() > 0) {
-            int keyCount = compressKeys(keys, rows.getCount(), valid);
-            System.arraycopy(keys, 0, values.reserveKeys(keyCount), values.getKeyCount(), keyCount);
+            int keyCount = KeyKernels.compressKeys(keys, rows.getCount(), valid);
+            long[] block = values.reserveKeys(keyCount);
+            System.arraycopy(keys, 0, block, values.getKeyCount(), keyCount);
             commitRuns(grouping, valid);
             return;
         }
@@ -56,7 +58,7 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
             return;
         }
         long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, stateLease);
-        compressKeys(keys, rows.getCount(), valid);
+        KeyKernels.compressKeys(keys, rows.getCount(), valid);
         values = new GroupedKeys(keys, grouping.getRunCount());
         commitRuns(grouping, valid);
     }
@@ -82,11 +84,16 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     public void mergeState(int group, StateReader input) {
         int count = (int) input.readCount();
         long[] keys = values.reserveKeys(count);
-        int end = values.getKeyCount() + count;
-        for (int i = values.getKeyCount(); i < end; i++) {
-            keys[i] = readKey(input);
+        int start = values.getKeyCount();
+        if (type == DataType.REAL) {
+            FloatBuffer floats = input.sliceBytes(count * Float.BYTES).asFloatBuffer();
+            for (int i = 0; i < count; i++) {
+                keys[start + i] = OrderedKeys.encodeDouble(floats.get(i));
+            }
+        } else {
+            input.sliceBytes(count * Long.BYTES).asLongBuffer().get(keys, start, count);
         }
-        values.commitKeys(group, end);
+        values.commitKeys(group, start + count);
     }
 
     @Override
@@ -100,25 +107,19 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         int[] offsets = values.getGroupOffsets(capacity);
-
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
-        if (count == 0) {
-            return results.build();
-        }
         results.reserve(count);
-        try (ArrayLease lease = new ArrayLease()) {
-            KeySelector selector =
-                    new KeySelector(values.getKeys(), offsets[groups[0]], offsets[groups[count - 1] + 1], lease);
-            for (int i = 0; i < count; i++) {
-                int start = offsets[groups[i]];
-                int end = offsets[groups[i] + 1];
-                if (start == end) {
-                    results.appendNull();
-                    continue;
+        for (int i = 0; i < count; ) {
+            int firstKey = offsets[groups[i]];
+            int end = i + 1;
+            while (end < count && offsets[groups[end] + 1] - firstKey <= SELECTOR_KEY_COUNT) {
+                end++;
+            }
+            try (ArrayLease lease = new ArrayLease()) {
+                KeySelector selector = new KeySelector(values.getKeys(), firstKey, offsets[groups[end - 1] + 1], lease);
+                for (; i < end; i++) {
+                    selectPercentile(call, selector, offsets[groups[i]], offsets[groups[i] + 1], results);
                 }
-                PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
-                selector.selectRanks(start, end, ranks);
-                appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
             }
         }
         return results.build();
@@ -144,13 +145,14 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
         }
     }
 
-    /** Moves the valid keys to the start of the array, and returns their count. */
-    private static int compressKeys(long[] keys, int count, long[] valid) {
-        Selection positions = new RowSelection().setBitmap(valid, count);
-        if (positions.getCount() < count) {
-            CompressKernels.compressValues(keys, positions, count, keys);
+    private void selectPercentile(AggregateCall call, KeySelector selector, int start, int end, ColumnBuilder results) {
+        if (start == end) {
+            results.appendNull();
+            return;
         }
-        return positions.getCount();
+        PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
+        selector.selectRanks(start, end, ranks);
+        appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
     }
 
     private void commitRuns(Grouping grouping, long[] valid) {

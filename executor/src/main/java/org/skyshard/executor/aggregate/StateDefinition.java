@@ -85,11 +85,12 @@ final class StateDefinition {
         return switch (signature.kind()) {
             case MOMENTS -> {
                 int limbCount = getValueType(calls.getFirst()) == DataType.DOUBLE ? 2 : 1;
-                yield limbCount * (argumentCount + (needsProducts() ? 4 * argumentCount - 2 : 0));
+                yield limbCount * (argumentCount + 2 * Integer.bitCount(findNeededProducts()));
             }
             case EXTREMA -> calls.size();
             case VALUES -> 8;
-            case COUNT, BYTES_MINIMUM, BYTES_MAXIMUM, BYTES_VALUES, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> 0;
+            case BOUNDED_HISTOGRAM -> argumentCount == 1 ? 8 : 0;
+            case COUNT, BYTES_MINIMUM, BYTES_MAXIMUM, BYTES_VALUES, EXACT_HISTOGRAM -> 0;
         };
     }
 
@@ -106,7 +107,7 @@ final class StateDefinition {
         AggregateCall call = calls.getFirst();
         Accumulator accumulator = switch (signature.kind()) {
             case COUNT -> new CountAccumulator();
-            case MOMENTS -> new MomentAccumulator(call.getArgumentColumnsCount(), needsProducts());
+            case MOMENTS -> new MomentAccumulator(call.getArgumentColumnsCount(), findNeededProducts());
             case EXTREMA -> new ExtremumAccumulator(getValueType(call), calls);
             case BYTES_MINIMUM -> new BytesExtremumAccumulator(getValueType(call), false);
             case BYTES_MAXIMUM -> new BytesExtremumAccumulator(getValueType(call), true);
@@ -155,16 +156,20 @@ final class StateDefinition {
         }
     }
 
-    private boolean needsProducts() {
+    /** Returns a bit for each of the products (0, 0), (0, 1) and (1, 1) of the arguments that some call needs. */
+    private int findNeededProducts() {
+        int products = 0;
         for (AggregateCall call : calls) {
-            switch (call.getFunction()) {
-                case SUM, AVG, REGR_AVGX, REGR_AVGY -> {}
-                default -> {
-                    return true;
-                }
-            }
+            products |= switch (call.getFunction()) {
+                case SUM, AVG, REGR_AVGX, REGR_AVGY -> 0;
+                case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, REGR_SYY -> 0b001;
+                case COVAR_POP, COVAR_SAMP, REGR_SXY -> 0b010;
+                case REGR_SXX -> 0b100;
+                case REGR_SLOPE, REGR_INTERCEPT -> 0b110;
+                default -> 0b111;
+            };
         }
-        return false;
+        return products;
     }
 
     private static Signature createSignature(AggregateCall call) {

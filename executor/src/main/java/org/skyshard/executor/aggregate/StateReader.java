@@ -41,6 +41,13 @@ final class StateReader {
         return buffer.getLong();
     }
 
+    /** Returns a view of the next bytes, and skips them. */
+    ByteBuffer sliceBytes(int byteCount) {
+        ByteBuffer slice = buffer.slice(buffer.position(), byteCount).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.position(buffer.position() + byteCount);
+        return slice;
+    }
+
     byte[] readBytes() {
         byte[] bytes = new byte[(int) readCount()];
         buffer.get(bytes);

@@ -28,6 +28,7 @@ public final class CachedGroupTable {
     private @Nullable DenseGroupCache denseCache;
     private long uncachedRowCount;
     private int groupCountAtCacheCreation;
+    private int groupCountAtLastAttempt;
     private int cacheBackoff;
 
     public CachedGroupTable(List<DataType> keyTypes) {
@@ -125,7 +126,10 @@ public final class CachedGroupTable {
 
     /** The rows that a better cache might have served pay for the attempt to create one. */
     private void reviewCache() {
-        if (uncachedRowCount > (long) (table.getGroupCount() + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
+        int groupCount = table.getGroupCount();
+        // More groups may fill a cache that would have been too sparse.
+        boolean hasDoubled = denseCache == null && groupCount > 2L * groupCountAtLastAttempt + CACHE_CREATION_ROW_COUNT;
+        if (hasDoubled || uncachedRowCount > (long) (groupCount + CACHE_CREATION_ROW_COUNT) << cacheBackoff) {
             replaceCache();
         }
     }
@@ -144,6 +148,7 @@ public final class CachedGroupTable {
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
         uncachedRowCount = 0;
+        groupCountAtLastAttempt = groupCount;
         table.setSparse(denseCache == null);
     }
 }

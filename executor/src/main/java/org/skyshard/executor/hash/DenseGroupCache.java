@@ -18,7 +18,7 @@ import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
- * Caches the group IDs of a table whose keys are small integers, whatever their type: bin numbers, detectors, interned
+ * Caches the group IDs of a table whose keys are small integers, whatever their type, or lie on a {@link KeyGrid}: bin numbers, rounded values, detectors, interned
  * strings. The cache is an array with one dimension for each key, so a row costs a few vector operations and one load.
  * It is never authoritative: a row outside the ranges, or in an empty cell, is a miss that the table resolves.
  */
@@ -28,7 +28,6 @@ final class DenseGroupCache {
     private static final int CELLS_PER_GROUP = 32;
     private static final int MINIMUM_CELL_LIMIT = 1 << 12;
     private static final int MAXIMUM_DICTIONARY_SIZE = 256;
-    private static final long MAXIMUM_MAGNITUDE = 1L << 50;
 
     private final BytesInterner[] interners;
     private final DenseKernels.Dimension[] dimensions;
@@ -58,12 +57,18 @@ final class DenseGroupCache {
         DenseKernels.Dimension[] dimensions = new DenseKernels.Dimension[groupKeys.size()];
         long cellCount = 1;
         for (int key = 0; key < dimensions.length; key++) {
-            long minimum = MAXIMUM_MAGNITUDE;
-            long maximum = -MAXIMUM_MAGNITUDE;
+            KeyGrid grid = groupKeys.get(key) instanceof DoubleColumn(double[] values)
+                    ? KeyGrid.findGrid(values, groupCount)
+                    : KeyGrid.INTEGERS;
+            if (grid == null) {
+                return null;
+            }
+            long minimum = KeyGrid.MAXIMUM_INDEX;
+            long maximum = -KeyGrid.MAXIMUM_INDEX;
             for (int group = 0; group < groupCount; group++) {
                 if (!groupKeys.get(key).isNull(group)) {
-                    double value = getNumber(groupKeys.get(key), group);
-                    if (value != Math.rint(value) || Math.abs(value) > (double) MAXIMUM_MAGNITUDE) {
+                    double value = grid.findIndex(getNumber(groupKeys.get(key), group));
+                    if (Double.isNaN(value)) {
                         return null;
                     }
                     minimum = Math.min(minimum, (long) value);
@@ -83,7 +88,7 @@ final class DenseGroupCache {
             if (size + 1 > cellLimit / cellCount) {
                 return null;
             }
-            dimensions[key] = new DenseKernels.Dimension(minimum - margin, (int) size, (int) cellCount);
+            dimensions[key] = new DenseKernels.Dimension(minimum - margin, (int) size, (int) cellCount, grid);
             cellCount *= size + 1;
         }
         DenseGroupCache cache = new DenseGroupCache(interners, dimensions, (int) cellCount);
@@ -167,7 +172,15 @@ final class DenseGroupCache {
                 DenseKernels.addLongs(values, count, dimension, cells);
                 removeNullTerms(column, nulls, count, dimension, cells);
             }
-            case DoubleColumn(double[] values) -> DenseKernels.addDoubles(values, count, dimension, cells);
+            case DoubleColumn(double[] values)
+            when dimension.grid().equals(KeyGrid.INTEGERS) -> DenseKernels.addDoubles(values, count, dimension, cells);
+            case DoubleColumn(double[] values) -> {
+                try (ArrayLease lease = new ArrayLease()) {
+                    double[] indexes = lease.takeDoubles(count);
+                    DenseKernels.findGridIndexes(values, count, dimension.grid(), indexes);
+                    DenseKernels.addDoubles(indexes, count, dimension, cells);
+                }
+            }
             case BooleanColumn(long[] values, long[] nulls) -> {
                 int[] terms = {dimension.computeTerm(0), dimension.computeTerm(1)};
                 for (int i = 0; i < count; i++) {

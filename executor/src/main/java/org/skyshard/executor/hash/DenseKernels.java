@@ -22,11 +22,14 @@ final class DenseKernels {
     private static final long OFFSET_MASK = (1 << 30) - 1;
 
     private static final double INTEGER_OFFSET = 0x1.8p52;
+    private static final long INTEGER_OFFSET_BITS = Double.doubleToRawLongBits(INTEGER_OFFSET);
+
+    private static final double OFF_GRID = 0.5;
 
     private DenseKernels() {}
 
-    /** The integers {@code [minimum, minimum + size)}, of magnitude below 2^51, and the distance between their cells. */
-    record Dimension(long minimum, int size, int stride) {
+    /** The integers {@code [minimum, minimum + size)}, of magnitude below 2^51, and the distance between their cells. A DOUBLE key stands for its index in the grid. */
+    record Dimension(long minimum, int size, int stride, KeyGrid grid) {
         int computeTerm(long value) {
             long offset = value - minimum;
             return offset >= 0 && offset < size ? (int) (offset + 1) * stride : OUT_OF_RANGE;
@@ -65,6 +68,7 @@ final class DenseKernels {
 
     static void addDoubles(double[] values, int count, Dimension dimension, int[] cells) {
         double bias = INTEGER_OFFSET - dimension.minimum();
+
         int i = 0;
         for (; i < INTS.loopBound(count); i += INTS.length()) {
             addOffsets(
@@ -79,6 +83,25 @@ final class DenseKernels {
             if (!Double.isNaN(value)) {
                 cells[i] += value == Math.rint(value) ? dimension.computeTerm((long) value) : OUT_OF_RANGE;
             }
+        }
+    }
+
+    /** Writes the index of each value in the grid: NaN for NaN, and a fraction for a value that the grid does not contain. */
+    static void findGridIndexes(double[] values, int count, KeyGrid grid, double[] indexes) {
+        double scale = grid.getScale();
+        int i = 0;
+        for (; i < DOUBLES.loopBound(count); i += DOUBLES.length()) {
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, i);
+            DoubleVector index = value.mul(scale).add(INTEGER_OFFSET).sub(INTEGER_OFFSET);
+            value.blend(OFF_GRID, value.eq(value))
+                    .blend(
+                            index,
+                            index.mul(grid.multiplier()).div(grid.divisor()).eq(value))
+                    .intoArray(indexes, i);
+        }
+        for (; i < count; i++) {
+            double index = grid.findIndex(values[i]);
+            indexes[i] = Double.isNaN(index) && !Double.isNaN(values[i]) ? OFF_GRID : index;
         }
     }
 
@@ -149,9 +172,8 @@ final class DenseKernels {
     /** Adding {@code bias} leaves an integer's offset in the low bits, from which only such an integer can be restored. */
     private static LongVector computeOffsets(DoubleVector values, double bias) {
         LongVector offsets = values.add(bias).reinterpretAsLongs().and(OFFSET_MASK);
-        DoubleVector restored = offsets.or(Double.doubleToRawLongBits(INTEGER_OFFSET))
-                .reinterpretAsDoubles()
-                .sub(bias);
+        DoubleVector restored =
+                offsets.or(INTEGER_OFFSET_BITS).reinterpretAsDoubles().sub(bias);
         return LongVector.broadcast(LONGS, -1)
                 .blend(OFFSET_MASK, values.eq(values).cast(LONGS))
                 .blend(offsets, restored.eq(values).cast(LONGS));

@@ -12,14 +12,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.RandomRows;
 import org.skyshard.executor.aggregate.ReferenceAggregates;
+import org.skyshard.executor.operator.RowSelection;
 
 class GroupTableTest {
     @ParameterizedTest
@@ -120,6 +123,41 @@ class GroupTableTest {
 
             assertThat(actualIds).isEqualTo(expectedIds);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 10", "1, 3", "0.3, 1", "0.25, 1", "100, 1", "1, 1000", "0.1, 7"})
+    void assignsTheSameIdsToSelectedKeysOnAGrid(double multiplier, double divisor) {
+        Random random = new Random(1);
+        GroupTable expected = new GroupTable(List.of(DataType.DOUBLE));
+        CachedGroupTable actual = new CachedGroupTable(List.of(DataType.DOUBLE));
+        for (int round = 0; round < 12; round++) {
+            double[] values = new double[3000 + round];
+            for (int row = 0; row < values.length; row++) {
+                double value = random.nextInt(-20 - 9 * round, 30 + round) * multiplier / divisor;
+                values[row] = random.nextInt(40) > 0 ? value : round < 8 ? Double.NaN : Math.nextUp(value);
+            }
+            List<ColumnVector> keys = List.of(new DoubleColumn(values));
+            int excludedFifths = round % 5;
+            int[] rows = IntStream.range(0, values.length)
+                    .filter(_ -> random.nextInt(5) >= excludedFifths)
+                    .toArray();
+            int[] expectedIds = new int[rows.length];
+            int[] actualIds = new int[rows.length];
+            expected.insertRows(keys, rows, rows.length, expectedIds);
+            actual.insertSelection(
+                    keys, new RowSelection().setRows(rows, rows.length, values.length), values.length, actualIds);
+            assertThat(actualIds).isEqualTo(expectedIds);
+        }
+    }
+
+    @Test
+    void findsTheGridOfRoundedAndBinnedKeys() {
+        assertThat(KeyGrid.findGrid(new double[] {21.3, 21.4, Double.NaN, 19.9}, 4))
+                .isEqualTo(new KeyGrid(1, 10));
+        assertThat(KeyGrid.findGrid(new double[] {3 * 0.3, 4 * 0.3, -9 * 0.3}, 3))
+                .isEqualTo(new KeyGrid(0.3, 1));
+        assertThat(KeyGrid.findGrid(new double[] {Math.PI, Math.E, 1}, 3)).isNull();
     }
 
     private static Object createKey(Random random, DataType type, int value, boolean withOutliers) {

@@ -1,0 +1,33 @@
+package org.skyshard.executor.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ArrayLeaseTest {
+    @Test
+    void padsArraysOfEverySize() {
+        for (int count = 0; count < 70_000; count += count < 66_000 ? 1 : 1000) {
+            try (ArrayLease lease = new ArrayLease()) {
+                assertThat(lease.takeInts(count).length).isGreaterThanOrEqualTo(count + ArrayLease.PADDING);
+            }
+        }
+    }
+
+    @Test
+    void reusesAnArrayOnlyAfterItsLeaseIsClosed() {
+        try (ArrayLease outer = new ArrayLease()) {
+            long[] returned;
+            long[] retained;
+            try (ArrayLease inner = new ArrayLease()) {
+                returned = inner.takeLongs(1000);
+                retained = outer.takeLongs(1000);
+                Arrays.fill(returned, 7);
+            }
+            assertThat(retained).isNotSameAs(returned);
+            assertThat(outer.takeZeroLongs(900)).isSameAs(returned).startsWith(new long[900]);
+            assertThat(outer.takeLongs(1000)).isNotSameAs(retained).isNotSameAs(returned);
+        }
+    }
+}
