@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import org.skyshard.cli.warmup.ExecutorWarmUp;
 import org.skyshard.cluster.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -75,10 +74,10 @@ public final class JvmOptions {
             // again.
             options.add("-XX:MaxHeapFreeRatio=100");
         }
-        if (role != NodeRole.WORKER || coreCount < ExecutorWarmUp.MIN_CORE_COUNT) {
-            // Nearly halves the optimizing compiler's time, and slows scans by about 2% (journal/cold-start.md).
-            options.add("-XX:FreqInlineSize=100");
-        }
+        // Nearly halves the optimizing compiler's time (journal/cold-start.md). It also compiles each vector loop by
+        // itself: inlined into a caller, a loop can exceed the compiler's node limit, and then allocates its vectors
+        // (journal/aggregation-speed.md).
+        options.add("-XX:FreqInlineSize=100");
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }
