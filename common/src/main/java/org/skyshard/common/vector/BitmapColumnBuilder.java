@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A builder with a NULL bitmap, which exists once a row is NULL and is clear beyond the last row. */
 abstract sealed class BitmapColumnBuilder extends ColumnBuilder
-        permits BooleanColumnBuilder, IntColumnBuilder, LongColumnBuilder, DecimalColumnBuilder {
+        permits BooleanColumnBuilder, IntegerColumnBuilder, DecimalColumnBuilder {
     long @Nullable [] nulls;
 
     @Override

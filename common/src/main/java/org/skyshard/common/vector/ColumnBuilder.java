@@ -9,8 +9,7 @@ import org.skyshard.common.DataType;
  * A growable column for one thread. It copies what it is given. A typed append method throws
  * UnsupportedOperationException if the builder has another type.
  */
-public abstract sealed class ColumnBuilder
-        permits BitmapColumnBuilder, FloatColumnBuilder, DoubleColumnBuilder, BytesColumnBuilder {
+public abstract sealed class ColumnBuilder permits BitmapColumnBuilder, FloatingColumnBuilder, BytesColumnBuilder {
     private static final int MINIMUM_CAPACITY = 8;
 
     int rowCount;
@@ -20,10 +19,10 @@ public abstract sealed class ColumnBuilder
     public static ColumnBuilder create(DataType type) {
         return switch (type) {
             case BOOLEAN -> new BooleanColumnBuilder();
-            case SMALLINT, INTEGER -> new IntColumnBuilder();
-            case BIGINT, TIMESTAMP -> new LongColumnBuilder();
-            case REAL -> new FloatColumnBuilder();
-            case DOUBLE -> new DoubleColumnBuilder();
+            case SMALLINT, INTEGER -> new IntegerColumnBuilder(Integer.BYTES);
+            case BIGINT, TIMESTAMP -> new IntegerColumnBuilder(Long.BYTES);
+            case REAL -> new FloatingColumnBuilder(Float.BYTES);
+            case DOUBLE -> new FloatingColumnBuilder(Double.BYTES);
             case DECIMAL -> new DecimalColumnBuilder();
             case VARCHAR, BINARY -> new BytesColumnBuilder();
         };
@@ -84,9 +83,7 @@ public abstract sealed class ColumnBuilder
             case String text -> appendObject(text.getBytes(StandardCharsets.UTF_8));
             case byte[] bytes -> appendBytes(bytes, 0, bytes.length);
             case BigInteger integer -> appendDecimal(integer.shiftRight(64).longValueExact(), integer.longValue());
-            case Number number
-            when this instanceof FloatColumnBuilder || this instanceof DoubleColumnBuilder ->
-                appendDouble(number.doubleValue());
+            case Number number when this instanceof FloatingColumnBuilder -> appendDouble(number.doubleValue());
             case Long _, Integer _, Short _, Byte _ -> appendLong(((Number) value).longValue());
             default -> throw rejectValue(value.getClass().getSimpleName());
         }

@@ -80,10 +80,10 @@ public final class Vectors {
     public static ColumnBuilder createBuilder(ColumnVector example) {
         return switch (example) {
             case BooleanColumn _ -> new BooleanColumnBuilder();
-            case IntColumn _ -> new IntColumnBuilder();
-            case LongColumn _ -> new LongColumnBuilder();
-            case FloatColumn _ -> new FloatColumnBuilder();
-            case DoubleColumn _ -> new DoubleColumnBuilder();
+            case IntColumn _ -> new IntegerColumnBuilder(Integer.BYTES);
+            case LongColumn _ -> new IntegerColumnBuilder(Long.BYTES);
+            case FloatColumn _ -> new FloatingColumnBuilder(Float.BYTES);
+            case DoubleColumn _ -> new FloatingColumnBuilder(Double.BYTES);
             case DecimalColumn _ -> new DecimalColumnBuilder();
             case BytesColumn _ -> new BytesColumnBuilder();
         };

@@ -3,7 +3,6 @@ package org.skyshard.executor.expression;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
@@ -22,13 +21,21 @@ import org.skyshard.executor.operator.Selection;
 final class CompactGraph {
     private static final double GATHER_NANOS = 2 * Operation.SIMD_NANOS;
 
-    private final ExpressionGraph sourceGraph;
+    /** A cheaper expression, such as a cast, is computed again: its input has fewer bytes, and is often gathered anyway. */
+    private static final double MINIMUM_SHARED_NANOS = 0.3;
+
     private final ExpressionGraph graph;
     private final IdentityHashMap<Node, Node> copies = new IdentityHashMap<>();
     private final RowIndexes input = new RowIndexes();
     private final Node sourceRows;
     private final RowView view;
     private final ReleaseSchedule schedule;
+    private final CompactRuns parentRuns = new CompactRuns();
+
+    /** Both are present if the view reads its parent table. */
+    private @Nullable ParentMapping sourceMapping;
+
+    private @Nullable ParentMapping parentMapping;
 
     /** The graph's input: one column with the source row of each compact row. */
     private static final class RowIndexes implements RowBatch {
@@ -62,7 +69,9 @@ final class CompactGraph {
 
         @Override
         ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
-            ColumnVector shared = previous == null ? source.evaluateIfShared(rows.getCount()) : null;
+            ColumnVector shared = previous == null && source.nanosPerRow >= MINIMUM_SHARED_NANOS
+                    ? source.evaluateIfShared(rows.getCount())
+                    : null;
             if (shared == null) {
                 return super.compute(rows, previous);
             }
@@ -89,8 +98,7 @@ final class CompactGraph {
     }
 
     CompactGraph(RowView source) {
-        sourceGraph = source.getGraph();
-        graph = new ExpressionGraph(sourceGraph.pool);
+        graph = new ExpressionGraph(source.getGraph().pool);
         sourceRows = graph.getInputNode(0, DataType.INTEGER);
         view = new CompactView(source);
         schedule = new ReleaseSchedule(List.of(view));
@@ -105,6 +113,9 @@ final class CompactGraph {
 
         input.sourceSelection = rows;
         input.allRows.setAll(rows.getCount());
+        if (sourceMapping != null && parentMapping != null) {
+            parentMapping.setSelectedChildren(sourceMapping, rows, parentRuns);
+        }
         graph.beginBatch(input);
         view.selectAvailableRows();
         return view.applyConjuncts(firstConjunct, view.conjuncts.length) ? view : null;
@@ -127,7 +138,7 @@ final class CompactGraph {
                 case KernelNode kernel -> new SharedKernelNode(kernel, copyNodes(kernel.arguments));
                 case CaseNode _ -> new CaseNode(graph, copyNodes(source.arguments));
                 case LogicalNode logical -> new LogicalNode(graph, logical.getFunction(), copyNodes(source.arguments));
-                case ParentNode parent when parent.type != DataType.BOOLEAN -> gatherParentValues(parent);
+                case ParentNode parent -> new ParentNode(graph, getParentMapping(parent.mapping), parent.arguments[0]);
                 default -> gatherValues(source);
             };
             copies.put(source, copy);
@@ -135,18 +146,17 @@ final class CompactGraph {
         return copy;
     }
 
+    private ParentMapping getParentMapping(ParentMapping source) {
+        sourceMapping = source;
+        if (parentMapping == null) {
+            parentMapping = new ParentMapping(source.parentGraph);
+        }
+        return parentMapping;
+    }
+
     private Node gatherValues(Node source) {
-        return createGather(source, () -> source.evaluate(input.sourceSelection), sourceRows);
-    }
-
-    /** Reads the parent's vector through the parent row indexes, which all queries share, without expanding it. */
-    private Node gatherParentValues(ParentNode source) {
-        return createGather(source, source::evaluateParentValues, copyNode(source.getParentRows()));
-    }
-
-    private Node createGather(Node source, Supplier<ColumnVector> values, Node rows) {
-        Kernel kernel = (arguments, rowCount, output) ->
-                output.gatherRows(values.get(), ((IntColumn) arguments[0]).values(), rowCount);
-        return new KernelNode(graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {rows});
+        Kernel kernel = (arguments, rowCount, output) -> output.gatherRows(
+                source.evaluate(input.sourceSelection), ((IntColumn) arguments[0]).values(), rowCount);
+        return new KernelNode(graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {sourceRows});
     }
 }

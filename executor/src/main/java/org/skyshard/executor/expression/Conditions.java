@@ -72,11 +72,11 @@ public final class Conditions {
         Node[] nodes = reachable.toArray(Node[]::new);
         ExpressionGraph graph = defaultResult.graph;
         if (nodes.length == 3
-                && defaultResult.type == DataType.BIGINT
+                && defaultResult.type == DataType.INTEGER
                 && nodes[1] instanceof ConstantNode first
-                && first.value instanceof Long trueValue
+                && first.value instanceof Integer trueValue
                 && nodes[2] instanceof ConstantNode second
-                && second.value instanceof Long falseValue) {
+                && second.value instanceof Integer falseValue) {
             ConstantChoice kernel = new ConstantChoice(trueValue, falseValue);
             return graph.applyOperation(kernel, kernel.toOperation(), nodes[0]);
         }

@@ -13,6 +13,7 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.RowBatch.Runs;
+import org.skyshard.executor.operator.Selection;
 
 /** Maps the rows of a child table's current batch to rows of its parent's current batch, for all queries. */
 public final class ParentMapping {
@@ -23,7 +24,8 @@ public final class ParentMapping {
 
     private int[] childOffsets = runParents;
     private int parentBatchStart;
-    private int firstRow;
+    private int firstParent;
+    private int parentCount;
     private int runCount;
     private int rowCount;
 
@@ -41,14 +43,15 @@ public final class ParentMapping {
      * @param parentBatchStart the chunk row at which the parent's current batch starts
      */
     public void setChildren(int[] childOffsets, int firstParent, int endParent, int parentBatchStart) {
-        int parentCount = endParent - firstParent;
+        this.firstParent = firstParent;
+        parentCount = endParent - firstParent;
         if (runParents.length < parentCount) {
             runParents = new int[2 * parentCount];
             runOffsets = new int[2 * parentCount + 1];
         }
         this.childOffsets = childOffsets;
         this.parentBatchStart = parentBatchStart;
-        firstRow = childOffsets[firstParent];
+        int firstRow = childOffsets[firstParent];
         int count = 0;
         for (int parent = firstParent; parent < endParent; parent++) {
             runParents[count] = parent - parentBatchStart;
@@ -57,6 +60,17 @@ public final class ParentMapping {
         }
         runCount = count;
         rowCount = childOffsets[endParent] - firstRow;
+    }
+
+    /** Describes the batch that holds only the selected rows of another mapping's batch. It overwrites {@code runs}. */
+    void setSelectedChildren(ParentMapping source, Selection rows, CompactRuns runs) {
+        if (!source.hasParents()) {
+            setOrphans(rows.getCount());
+            return;
+        }
+        int[] offsets =
+                runs.convertOffsets(source.childOffsets, source.firstParent, source.parentCount, rows.getBitmap());
+        setChildren(offsets, 0, source.parentCount, source.parentBatchStart - source.firstParent);
     }
 
     /** Describes a batch of rows that have no parent. */
@@ -72,15 +86,6 @@ public final class ParentMapping {
 
     boolean hasParents() {
         return runCount > 0;
-    }
-
-    /** Returns each child row's index in the parent's batch, or -1 for an orphan. */
-    int[] expandParentRows(VectorBuffer output) {
-        int[] rows = output.getInts(rowCount + RunKernels.SPARE_ROW_COUNT);
-        if (!hasParents()) {
-            Arrays.fill(rows, 0, rowCount, -1);
-        }
-        return RunKernels.expandIndexes(runParents, runOffsets, runCount, rows);
     }
 
     /** Returns each child row's value in a vector of the parent's batch. Requires {@link #hasParents}. */
@@ -125,15 +130,16 @@ public final class ParentMapping {
         int wordCount = Bitmaps.getWordCount(rowCount);
         Arrays.fill(childBits, 0, wordCount, 0);
         // Marks the rows at which the bit changes; a prefix XOR then fills the runs without a branch for each.
-        int firstParent = runParents[0];
-        int lastParent = runParents[runCount - 1];
+        int firstBit = runParents[0];
+        int lastBit = runParents[runCount - 1];
         long previousBit = 0;
-        for (int word = firstParent >>> 6; word <= lastParent >>> 6; word++) {
-            long bits = parentBits[word] & (word == firstParent >>> 6 ? -1L << firstParent : -1L);
-            long changes = (bits ^ (bits << 1 | previousBit)) & (word == lastParent >>> 6 ? -1L >>> ~lastParent : -1L);
+        for (int word = firstBit >>> 6; word <= lastBit >>> 6; word++) {
+            long bits = parentBits[word] & (word == firstBit >>> 6 ? -1L << firstBit : -1L);
+            long changes = (bits ^ (bits << 1 | previousBit)) & (word == lastBit >>> 6 ? -1L >>> ~lastBit : -1L);
             previousBit = bits >>> 63;
             for (; changes != 0; changes &= changes - 1) {
-                int row = childOffsets[parentBatchStart + (word << 6) + Long.numberOfTrailingZeros(changes)] - firstRow;
+                int row = childOffsets[parentBatchStart + (word << 6) + Long.numberOfTrailingZeros(changes)]
+                        - childOffsets[firstParent];
                 childBits[row >>> 6] ^= 1L << row;
             }
         }

@@ -29,19 +29,6 @@ final class ParentNode extends Node {
             }
             return orphanValue.getVector(rowCount);
         }
-        return mapping.expandValues(evaluateParentValues(), buffer);
-    }
-
-    /** Returns the values at the rows of the parent's batch; an arbitrary vector of the type for a batch of orphans. */
-    ColumnVector evaluateParentValues() {
-        return mapping.hasParents()
-                ? arguments[0].evaluate(mapping.parentGraph.getAvailableRows())
-                : evaluate(graph.getAvailableRows());
-    }
-
-    /** Returns the node of each child row's index in the parent's batch, which is -1 for an orphan. */
-    Node getParentRows() {
-        Node[] none = {};
-        return graph.intern(mapping, DataType.INTEGER, none, () -> new ParentRowsNode(graph, mapping));
+        return mapping.expandValues(arguments[0].evaluate(mapping.parentGraph.getAvailableRows()), buffer);
     }
 }

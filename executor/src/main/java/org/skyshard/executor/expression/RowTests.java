@@ -1,5 +1,8 @@
 package org.skyshard.executor.expression;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +16,18 @@ import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 
 /**
- * Tests whether a looked-up row of a replicated table is in a query's set of rows. The sets of up to 32 queries are
- * transposed into one integer for each row, so that one random access serves them all.
+ * Tests whether a looked-up row of a replicated table is in a query's set of rows. The sets of up to 8 queries are
+ * transposed into one byte for each row, so that one random access serves them all.
  */
 public final class RowTests implements Kernel {
-    /** The integers of a larger table would miss the cache, where its bitmaps do not. */
-    private static final int MAXIMUM_PACKED_WORD_COUNT = 1 << 11;
+    /** The bytes of a larger table would miss the cache, where its bitmaps do not. */
+    private static final int MAXIMUM_PACKED_WORD_COUNT = (1 << 19) / Long.SIZE;
+
+    private static final long LOWEST_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final List<long[]> rowSets = new ArrayList<>();
-    private int @Nullable [] packedSets;
+    private byte @Nullable [] packedSets;
 
     private RowTests() {}
 
@@ -32,12 +38,11 @@ public final class RowTests implements Kernel {
      */
     public static Node createCondition(Node row, long[] rowSet) {
         ExpressionGraph graph = row.graph;
-        RowTests tests = graph.rowTests.computeIfAbsent(row, _ -> new RowTests());
-        if (row instanceof ConstantNode
-                || rowSet.length > MAXIMUM_PACKED_WORD_COUNT
-                || tests.rowSets.size() == Integer.SIZE) {
+        if (row instanceof ConstantNode || rowSet.length > MAXIMUM_PACKED_WORD_COUNT) {
             return graph.applyOperation(rowSet, PredicateKernels.createBitLookup(rowSet), row);
         }
+        RowTests tests = graph.rowTests.compute(
+                row, (_, last) -> last == null || last.rowSets.size() == Byte.SIZE ? new RowTests() : last);
         int bit = 1 << tests.rowSets.size();
         tests.rowSets.add(rowSet);
         Node bits =
@@ -50,7 +55,7 @@ public final class RowTests implements Kernel {
         if (packedSets == null) {
             packedSets = transposeSets();
         }
-        int[] table = packedSets;
+        byte[] table = packedSets;
         Prefetch.loadArray(table, rowCount);
         int[] rows = ((IntColumn) arguments[0]).values();
         int[] results = output.getInts(rowCount);
@@ -60,14 +65,13 @@ public final class RowTests implements Kernel {
         return new IntColumn(results, null);
     }
 
-    private int[] transposeSets() {
-        int[] table = new int[rowSets.getFirst().length * Long.SIZE];
+    private byte[] transposeSets() {
+        byte[] table = new byte[rowSets.getFirst().length * Long.SIZE];
         for (int set = 0; set < rowSets.size(); set++) {
             long[] words = rowSets.get(set);
-            for (int word = 0; word < words.length; word++) {
-                for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-                    table[(word << 6) + Long.numberOfTrailingZeros(bits)] |= 1 << set;
-                }
+            for (int row = 0; row < table.length; row += Long.BYTES) {
+                long bits = Long.expand(words[row >>> 6] >>> row, LOWEST_BIT_OF_EACH_BYTE) << set;
+                LONGS.set(table, row, (long) LONGS.get(table, row) | bits);
             }
         }
         return table;

@@ -50,17 +50,6 @@ final class RunKernels {
         return target;
     }
 
-    /** Fills each run with {@code runRows[i]} itself. */
-    static int[] expandIndexes(int[] runRows, int[] runOffsets, int runCount, int[] target) {
-        for (int run = 0; run < runCount; run++) {
-            IntVector vector = IntVector.broadcast(INTS, runRows[run]);
-            for (int row = runOffsets[run]; row < runOffsets[run + 1]; row += INTS.length()) {
-                vector.intoArray(target, row);
-            }
-        }
-        return target;
-    }
-
     static int[] expandValues(int[] values, int[] runRows, int[] runOffsets, int runCount, int[] target) {
         for (int run = 0; run < runCount; run++) {
             IntVector vector = IntVector.broadcast(INTS, values[runRows[run]]);

@@ -1,42 +1,40 @@
 package org.skyshard.executor.kernel;
 
-import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.IntColumn;
 
-/** {@code CASE WHEN condition THEN trueValue ELSE falseValue END} for BIGINT constants, as in a conditional count. */
-public record ConstantChoice(long trueValue, long falseValue) implements Kernel {
-    private static final int LANE_COUNT = LongVector.SPECIES_PREFERRED.length();
+/** {@code CASE WHEN condition THEN trueValue ELSE falseValue END} for INTEGER constants, as in a conditional count. */
+public record ConstantChoice(int trueValue, int falseValue) implements Kernel {
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
-    /** For each group of condition bits, a vector that is -1 in the lanes of the set bits. */
-    private static final long[] LANE_MASKS = createLaneMasks();
+    /** Moves bit i of lane i into its sign. */
+    private static final IntVector SHIFTS =
+            IntVector.zero(INTS).addIndex(1).neg().add(Integer.SIZE - 1);
 
     public Operation toOperation() {
-        return new Operation(this, DataType.BIGINT, Operation.SIMD_NANOS);
+        return new Operation(this, DataType.INTEGER, Operation.SIMD_NANOS);
     }
 
     @Override
     public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        long[] conditions = ((BooleanColumn) arguments[0]).values();
-        long[] results = output.getLongs(rowCount + LANE_COUNT);
-        long difference = trueValue - falseValue;
-        for (int row = 0; row < rowCount; row += LANE_COUNT) {
-            int bits = (int) (conditions[row >>> 6] >>> row) & (1 << LANE_COUNT) - 1;
-            LongVector.fromArray(LongVector.SPECIES_PREFERRED, LANE_MASKS, bits * LANE_COUNT)
-                    .and(difference)
+        int[] results = output.getInts(rowCount + INTS.length());
+        chooseValues(((BooleanColumn) arguments[0]).values(), rowCount, results);
+        return new IntColumn(results, null);
+    }
+
+    private void chooseValues(long[] conditions, int rowCount, int[] results) {
+        for (int row = 0; row < rowCount; row += INTS.length()) {
+            IntVector.broadcast(INTS, (int) (conditions[row >>> 6] >>> row))
+                    .lanewise(VectorOperators.LSHL, SHIFTS)
+                    .lanewise(VectorOperators.ASHR, Integer.SIZE - 1)
+                    .and(trueValue - falseValue)
                     .add(falseValue)
                     .intoArray(results, row);
         }
-        return new LongColumn(results, null);
-    }
-
-    private static long[] createLaneMasks() {
-        long[] masks = new long[LANE_COUNT * (1 << LANE_COUNT)];
-        for (int index = 0; index < masks.length; index++) {
-            masks[index] = -(index / LANE_COUNT >>> index % LANE_COUNT & 1);
-        }
-        return masks;
     }
 }

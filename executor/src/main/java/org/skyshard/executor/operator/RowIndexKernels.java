@@ -11,6 +11,7 @@ public final class RowIndexKernels {
     static final int LANE_COUNT = INTS.length();
 
     private static final int MINIMUM_ROW_COUNT = 256;
+    private static final int MAXIMUM_ROWS_PER_SELECTED_ROW = 12;
     /** For each byte, the indexes of its set bits. Used where the processor has no compress instruction. */
     private static final int[] BIT_INDEXES = createBitIndexes();
 
@@ -20,7 +21,7 @@ public final class RowIndexKernels {
     static boolean isFaster(int selectedCount, int rowCount) {
         return LANE_COUNT >= Byte.SIZE
                 && rowCount >= MINIMUM_ROW_COUNT
-                && 3L * LANE_COUNT * selectedCount > 4L * rowCount;
+                && (long) MAXIMUM_ROWS_PER_SELECTED_ROW * selectedCount > rowCount;
     }
 
     /** Writes the indexes from {@code offset} on, and returns their end. */
