@@ -41,6 +41,10 @@ On four workers of one machine a broadcast is cheap, and routing a whole-sky upl
 routing stage takes 0.43 s for a million positions and 0.9 s for a million IDs, on one thread. Its gain is that traffic and
 memory do not grow with the worker count, which was not measured on a large cluster, and that untouched chunks are not read.
 
+In one run with throttled reads, pyvo submitted a million-row `LEFT JOIN` against 2 million objects. A worker was killed at 203 of
+768 chunks and the owning coordinator at about 500. The job reran 71 chunks, moved 25 by takeover and resumed with 409 accepted, and
+its 1,008,478 rows equaled astropy's. Writing and sending the TABLEDATA upload took 17 s.
+
 The same mechanism prunes on computed values. One warm run each:
 
 | query | before, s | after, s |

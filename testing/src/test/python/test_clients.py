@@ -118,6 +118,22 @@ class ClientTest(unittest.TestCase):
                 self.assertGreater(len(expected), row_count / 3)
                 self.assertEqual(sorted(zip(result["target"], result["object_id"])), expected)
 
+    def test_left_join_and_nearest_match_agree_with_astropy(self):
+        random = numpy.random.default_rng(2)
+        catalog = SkyCoord(numpy.array(self.objects["ra"]), numpy.array(self.objects["dec"]), unit="deg")
+        targets = SkyCoord(random.uniform(0, 360, 3000), random.uniform(-90, 90, 3000), unit="deg")
+        upload = Table({"target": numpy.arange(len(targets)), "ra": targets.ra.deg, "dec": targets.dec.deg})
+        indexes, separations, _ = targets.match_to_catalog_sky(catalog)
+        for radius in (0.5, None):
+            with self.subTest(radius):
+                distance = "DISTANCE(u.ra, u.dec, o.ra, o.dec)"
+                join = f"LEFT JOIN object AS o ON {distance} < {radius}" if radius else "CROSS JOIN object AS o"
+                result = service.run_sync(f"""SELECT COALESCE(o.object_id, 0) AS id FROM TAP_UPLOAD.targets AS u {join}
+                    QUALIFY ROW_NUMBER() OVER (PARTITION BY u.target ORDER BY {distance}) = 1 ORDER BY u.target""",
+                                          uploads={"targets": upload})
+                expected = numpy.where(separations.deg < (radius or 180), self.objects["object_id"][indexes], 0)
+                self.assertEqual(result["id"].tolist(), expected.tolist())
+
     def test_upload_joins_by_id_with_nulls_and_quoted_names(self):
         ids = self.objects["object_id"][:3].tolist()
         upload = Table({"Source ID": MaskedColumn(ids, mask=[False, True, False])})

@@ -49,17 +49,20 @@ final class JoinRouting {
     /** Returns null if the join has no condition on the probe side's ID or position, or routing is not worth its cost. */
     @Nullable
     Result route(Fragment build) {
-        boolean isLargeUpload = rowCount > stages.getOptions().constantRows()
-                && Relations.contains(
-                        inputs.join().right(),
-                        node -> node instanceof Relation.Scan scan
-                                && scan.table().kind() == TableKind.ATTACHED);
+        boolean isLargeClientTable = rowCount > stages.getOptions().constantRows()
+                && Relations.contains(inputs.join().right(), this::isClientTable);
         boolean isPruned = probe.constraints().stream().anyMatch(constraint -> !constraint.hasRange());
-        if (!isLargeUpload && (isPruned || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
+        if (!isLargeClientTable && (isPruned || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
             return null;
         }
         Result byId = routeById(build);
         return byId != null ? byId : routeByPosition(build);
+    }
+
+    private boolean isClientTable(Relation node) {
+        return node instanceof Relation.Values values
+                ? values.rows().size() > stages.getOptions().constantRows()
+                : node instanceof Relation.Scan scan && scan.table().kind() == TableKind.ATTACHED;
     }
 
     private @Nullable Result routeById(Fragment build) {
