@@ -9,9 +9,15 @@ final class BytesColumnBuilder extends ColumnBuilder {
     private static final int UNTRANSLATED = -2;
 
     private int[] codes = EMPTY;
-    private DictionaryBuilder dictionary = new DictionaryBuilder();
+    private final boolean deduplicates;
+    private DictionaryBuilder dictionary;
     private @Nullable BytesDictionary translatedDictionary;
     private int[] translation = EMPTY;
+
+    BytesColumnBuilder(boolean deduplicates) {
+        this.deduplicates = deduplicates;
+        dictionary = new DictionaryBuilder(deduplicates);
+    }
 
     @Override
     public void appendRange(ColumnVector source, int firstRow, int count) {
@@ -76,7 +82,7 @@ final class BytesColumnBuilder extends ColumnBuilder {
     }
 
     private void resetDictionary() {
-        dictionary = new DictionaryBuilder();
+        dictionary = new DictionaryBuilder(deduplicates);
         translatedDictionary = null;
         translation = EMPTY;
     }

@@ -24,7 +24,9 @@ public abstract sealed class ColumnBuilder permits BitmapColumnBuilder, Floating
             case REAL -> new FloatingColumnBuilder(Float.BYTES);
             case DOUBLE -> new FloatingColumnBuilder(Double.BYTES);
             case DECIMAL -> new DecimalColumnBuilder();
-            case VARCHAR, BINARY -> new BytesColumnBuilder();
+            case VARCHAR -> new BytesColumnBuilder(true);
+            // Serialized aggregate states hardly ever repeat.
+            case BINARY -> new BytesColumnBuilder(false);
         };
     }
 

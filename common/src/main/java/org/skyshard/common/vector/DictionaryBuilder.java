@@ -17,9 +17,15 @@ final class DictionaryBuilder {
 
     private @Nullable BytesDictionary snapshot;
 
+    private final boolean deduplicates;
+
+    DictionaryBuilder(boolean deduplicates) {
+        this.deduplicates = deduplicates;
+    }
+
     /** Returns the code of an entry with these bytes. */
     int add(byte[] source, int offset, int length) {
-        if (size >= MAXIMUM_DEDUPLICATED_COUNT || length > MAXIMUM_DEDUPLICATED_LENGTH) {
+        if (!deduplicates || size >= MAXIMUM_DEDUPLICATED_COUNT || length > MAXIMUM_DEDUPLICATED_LENGTH) {
             return append(source, offset, length);
         }
         if (size * 2 >= slots.length) {

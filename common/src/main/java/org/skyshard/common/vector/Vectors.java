@@ -85,7 +85,7 @@ public final class Vectors {
             case FloatColumn _ -> new FloatingColumnBuilder(Float.BYTES);
             case DoubleColumn _ -> new FloatingColumnBuilder(Double.BYTES);
             case DecimalColumn _ -> new DecimalColumnBuilder();
-            case BytesColumn _ -> new BytesColumnBuilder();
+            case BytesColumn _ -> new BytesColumnBuilder(true);
         };
     }
 

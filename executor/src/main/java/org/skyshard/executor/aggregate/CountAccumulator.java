@@ -14,13 +14,19 @@ import org.skyshard.plan.AggregateCall;
 final class CountAccumulator implements Accumulator {
     private static final long[] EMPTY = {};
 
+    /** Empty until a count changes, which it never does while the shared counts suffice. */
     private long[] counts = EMPTY;
+
+    private int capacity;
     /** If present, these counts are part of the state too: see {@link Grouping#shareCounts}. */
     private @Nullable CountAccumulator sharedCounts;
 
     @Override
     public void resize(int groupCapacity) {
-        counts = Arrays.copyOf(counts, groupCapacity);
+        capacity = groupCapacity;
+        if (counts.length > 0) {
+            counts = Arrays.copyOf(counts, groupCapacity);
+        }
     }
 
     @Override
@@ -51,7 +57,7 @@ final class CountAccumulator implements Accumulator {
 
     void addAllPositions(Grouping grouping) {
         int[] groupIds = grouping.getGroupIds();
-        long[] output = counts;
+        long[] output = allocateCounts();
         Prefetch.loadArray(output, grouping.getCount());
         for (int i = 0, count = grouping.getCount(); i < count; i++) {
             output[groupIds[i]]++;
@@ -60,8 +66,9 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public void combineGroups(int[] targets, int[] sources, int count) {
+        long[] output = allocateCounts();
         for (int i = 0; i < count; i++) {
-            counts[targets[i]] += counts[sources[i]];
+            output[targets[i]] += output[sources[i]];
         }
     }
 
@@ -72,7 +79,7 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public void mergeState(int group, StateReader input) {
-        counts[group] += input.readCount();
+        allocateCounts()[group] += input.readCount();
     }
 
     @Override
@@ -81,17 +88,17 @@ final class CountAccumulator implements Accumulator {
     }
 
     void incrementCount(int group) {
-        counts[group]++;
+        allocateCounts()[group]++;
     }
 
     long getCount(int group) {
-        return counts[group] + (sharedCounts == null ? 0 : sharedCounts.counts[group]);
+        return (counts.length == 0 ? 0 : counts[group]) + (sharedCounts == null ? 0 : sharedCounts.getCount(group));
     }
 
     long[] gatherCounts(int[] groups, int count, long[] gathered) {
-        Indexes.gatherAscending(counts, groups, count, gathered);
+        Indexes.gatherAscending(allocateCounts(), groups, count, gathered);
         for (int i = 0; sharedCounts != null && i < count; i++) {
-            gathered[i] += sharedCounts.counts[groups[i]];
+            gathered[i] += sharedCounts.getCount(groups[i]);
         }
         return gathered;
     }
@@ -101,11 +108,18 @@ final class CountAccumulator implements Accumulator {
         return 8L * counts.length;
     }
 
+    private long[] allocateCounts() {
+        if (counts.length < capacity) {
+            counts = new long[capacity];
+        }
+        return counts;
+    }
+
     private void addRuns(Grouping grouping, long[] valid) {
         int[] starts = grouping.getRunStarts();
         int[] ends = grouping.getRunEnds();
         int[] groups = grouping.getRunGroups();
-        long[] output = counts;
+        long[] output = allocateCounts();
         BitRanks ranks = new BitRanks(valid, grouping.getCount());
         if (ranks.countBefore(grouping.getCount()) == grouping.getCount()) {
             for (int run = 0; run < grouping.getRunCount(); run++) {
@@ -135,7 +149,7 @@ final class CountAccumulator implements Accumulator {
         for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
             long invalid = ~valid[word] & -1L >>> Math.max(0, (word + 1 << 6) - count);
             for (; invalid != 0; invalid &= invalid - 1) {
-                counts[groupIds[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
+                allocateCounts()[groupIds[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
             }
         }
     }

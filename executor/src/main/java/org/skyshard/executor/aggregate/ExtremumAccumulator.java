@@ -103,7 +103,7 @@ final class ExtremumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return counts.getRetainedBytes() * (1 + maxima.length);
+        return counts.getRetainedBytes() + 8L * maxima.length * maxima[0].length;
     }
 
     private void addRuns(ColumnVector column, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {

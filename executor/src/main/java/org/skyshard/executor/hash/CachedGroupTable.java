@@ -12,7 +12,6 @@ import org.skyshard.executor.operator.Selection;
 
 /** A {@link GroupTable} for input that repeats its keys, with a {@link DenseGroupCache} when the keys allow one. */
 public final class CachedGroupTable {
-    private static final int MINIMUM_CACHED_ROW_COUNT = 16;
 
     /** The cost of creating a cache, beyond that for each group, in rows that it would have to serve. */
     private static final int CACHE_CREATION_ROW_COUNT = 1024;
@@ -39,7 +38,7 @@ public final class CachedGroupTable {
     /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
     public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
         DenseGroupCache cache = denseCache;
-        if (cache == null || count < MINIMUM_CACHED_ROW_COUNT) {
+        if (cache == null) {
             table.insertRows(keys, rows, count, groupIds);
             uncachedRowCount += count;
         } else {
@@ -47,7 +46,9 @@ public final class CachedGroupTable {
                 int[] cells = cache.computeCells(keys, rows, count, lease);
                 int[] misses = lease.takeInts(count);
                 int missCount = cache.findGroups(cells, count, groupIds, misses);
-                insertMisses(cache, keys, rows, cells, misses, missCount, groupIds);
+                if (missCount > 0) {
+                    insertMisses(cache, keys, rows, cells, misses, missCount, groupIds);
+                }
             }
         }
         reviewCache();
@@ -61,7 +62,7 @@ public final class CachedGroupTable {
             replaceCache();
         }
         DenseGroupCache cache = denseCache;
-        if (cache == null || count < Math.max(MINIMUM_CACHED_ROW_COUNT, MINIMUM_DENSE_FRACTION * rowCount)) {
+        if (cache == null || count < MINIMUM_DENSE_FRACTION * rowCount) {
             insertRows(keys, selection.getRows(), count, groupIds);
             return;
         }
@@ -104,6 +105,8 @@ public final class CachedGroupTable {
         try (ArrayLease lease = new ArrayLease()) {
             int[] insertedRows = lease.takeInts(missCount);
             int insertedCount = 0;
+            boolean cacheIsComplete = cache.getStoredGroupCount() == table.getGroupCount();
+            boolean inRange = true;
             for (int miss = 0; miss < missCount; miss++) {
                 int position = misses[miss];
                 int index = cache.reserveCell(cells[position], insertedCount);
@@ -111,9 +114,15 @@ public final class CachedGroupTable {
                     insertedRows[insertedCount++] = rows[position];
                 }
                 groupIds[position] = index;
+                inRange &= cells[position] > 0;
             }
             int[] insertedIds = lease.takeInts(insertedCount);
-            table.insertRows(keys, insertedRows, insertedCount, insertedIds);
+            if (inRange && cacheIsComplete) {
+                // An empty cell of a cache that has every group is a new group.
+                table.appendRows(keys, insertedRows, insertedCount, insertedIds);
+            } else {
+                table.insertRows(keys, insertedRows, insertedCount, insertedIds);
+            }
             for (int miss = 0; miss < missCount; miss++) {
                 int position = misses[miss];
                 groupIds[position] = insertedIds[groupIds[position]];
@@ -141,14 +150,19 @@ public final class CachedGroupTable {
         for (int key = 0; key < keyCount; key++) {
             groupKeys.add(getKeyColumn(key, groups, groupCount));
         }
-        // A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
+        // Many groups show their ranges, unless the keys have already left those of a cache.
+double marginFraction = denseCache == null && groupCount > CACHE_CREATION_ROW_COUNT ? 1.0 / 32 : 1.0 / 4;
+// A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
         denseCache = groupCount > groupCountAtCacheCreation
-                ? DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners())
+                ? DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners(), marginFraction)
                 : null;
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
         uncachedRowCount = 0;
         groupCountAtLastAttempt = groupCount;
         table.setSparse(denseCache == null);
+        if (denseCache != null) {
+            table.releaseSlots();
+        }
     }
 }

@@ -36,6 +36,7 @@ final class DenseGroupCache {
 
     private final BytesDictionary[] translatedDictionaries;
     private final int[][] codeTerms;
+    private int storedGroupCount;
 
     private DenseGroupCache(BytesInterner[] interners, DenseKernels.Dimension[] dimensions, int cellCount) {
         this.interners = interners;
@@ -47,10 +48,9 @@ final class DenseGroupCache {
         codeTerms = new int[dimensions.length][];
     }
 
-    /** Returns a cache of all groups, given their keys, or null if it would be too sparse. */
+    /** Returns a cache of all groups, given their keys, or null if it would be too sparse. Each range extends by {@code marginFraction} of its size on both sides. */
     static @Nullable DenseGroupCache createCache(
-            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners) {
-        if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
+            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners, double marginFraction) { if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
             return null;
         }
         long cellLimit = Math.clamp((long) CELLS_PER_GROUP * groupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);
@@ -79,7 +79,7 @@ final class DenseGroupCache {
                 minimum = 0;
                 maximum = 0;
             }
-            long margin = (maximum - minimum) / 4;
+            long margin = (long) ((maximum - minimum) * marginFraction);
             if (groupKeys.get(key) instanceof IntColumn) {
                 // The kernel subtracts in 32 bits, so the range must not wrap around.
                 margin = Math.min(margin, Math.min(minimum - Integer.MIN_VALUE, Integer.MAX_VALUE - maximum));
@@ -130,16 +130,24 @@ final class DenseGroupCache {
         if (cellGroups[cell] != GroupTable.ABSENT) {
             return cellGroups[cell];
         }
-        storeGroup(cell, index);
+        if (cell > 0) {
+            cellGroups[cell] = index;
+            storedGroupCount++;
+        }
         return index;
     }
 
-    /** Returns false if the cell is outside the ranges. */
+    /** Sets the group of a reserved cell. Returns false if the cell is outside the ranges. */
     boolean storeGroup(int cell, int group) {
         if (cell > 0) {
             cellGroups[cell] = group;
         }
         return cell > 0;
+    }
+
+    /** Returns the number of cells that are not empty. No two have the same group. */
+    int getStoredGroupCount() {
+        return storedGroupCount;
     }
 
     long getRetainedBytes() {
@@ -150,7 +158,7 @@ final class DenseGroupCache {
         try (ArrayLease lease = new ArrayLease()) {
             int[] cells = computeCells(groupKeys, groupCount, lease);
             for (int group = 0; group < groupCount; group++) {
-                storeGroup(cells[group], group);
+                storedGroupCount += storeGroup(cells[group], group) ? 1 : 0;
             }
         }
     }

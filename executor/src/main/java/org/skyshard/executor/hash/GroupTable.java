@@ -34,6 +34,12 @@ public final class GroupTable {
     private int groupCapacity;
     private int groupCount;
 
+    /** The slots hold the groups below this. The others are added before the next insertion. */
+    private int indexedCount;
+
+    /** The number of groups at which the slots are doubled. */
+    private int slotLimit;
+
     public GroupTable(List<DataType> keyTypes) {
         this.keyTypes = List.copyOf(keyTypes);
         interners = new BytesInterner[keyTypes.size()];
@@ -49,7 +55,30 @@ public final class GroupTable {
         }
     }
 
+    /**
+     * As {@link #insertRows}, for keys that the caller knows to be new and distinct. It needs no slots, so a table that only
+     * receives such keys has none.
+     */
+    void appendRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
+        try (ArrayLease lease = new ArrayLease()) {
+            encoder.encodeRows(keys, rows, count, lease);
+            int wordCount = getStoredWordCount();
+            resizeGroupWords(wordCount);
+            for (int i = 0; i < count; i++) {
+                groupIds[i] = storeWords(encoder.getWords(), wordCount, i);
+            }
+        }
+    }
+
+    /** Frees the slots, which the next {@link #insertRows} builds again. Until then a {@link Lookup} is invalid. */
+    void releaseSlots() {
+        slots = new long[2 * INITIAL_SLOT_COUNT];
+        slotLimit = 0;
+        indexedCount = 0;
+    }
+
     private void insertEncodedRows(int count, int[] groupIds) {
+        indexGroups();
         int wordCount = getStoredWordCount();
         resizeGroupWords(wordCount);
         long[][] words = encoder.getWords();
@@ -89,7 +118,7 @@ public final class GroupTable {
     public void clear() {
         encoder = createEmptyEncoder();
         groupWords = new long[groupWords.length][0];
-        slots = new long[2 * INITIAL_SLOT_COUNT];
+        releaseSlots();
         groupCapacity = 0;
         groupCount = 0;
     }
@@ -167,18 +196,36 @@ public final class GroupTable {
     }
 
     private int addGroup(long[][] words, int wordCount, long hash, int index) {
+        indexGroup(hash);
+        return storeWords(words, wordCount, index);
+    }
+
+    private int storeWords(long[][] words, int wordCount, int index) {
         if (groupCount == groupCapacity) {
-            growTable(wordCount);
+            groupCapacity += groupCapacity / 2 + 2;
+            resizeGroupWords(wordCount);
         }
         for (int word = 0; word < wordCount; word++) {
             groupWords[word][groupCount] = words[word][index];
         }
-        storeSlot(hash, ++groupCount);
-        return groupCount - 1;
+        return groupCount++;
     }
 
-    private void growTable(int wordCount) {
-        if (groupCount > 0) {
+    private void indexGroups() {
+        while (indexedCount < groupCount) {
+            indexGroup(encoder.hashGroup(groupWords, indexedCount));
+        }
+    }
+
+    private void indexGroup(long hash) {
+        if (indexedCount == slotLimit) {
+            growSlots();
+        }
+        storeSlot(hash, ++indexedCount);
+    }
+
+    private void growSlots() {
+        if (indexedCount > 0) {
             long[] previousSlots = slots;
             slots = new long[Math.multiplyExact(previousSlots.length, 2)];
             for (int slot = 0; slot < previousSlots.length; slot += 2) {
@@ -188,9 +235,7 @@ public final class GroupTable {
             }
         }
         int slotCount = slots.length / 2;
-        groupCapacity =
-                sparse && slotCount < SPARSE_SLOT_COUNT ? Math.max(slotCount / 8, 2 * groupCount) : slotCount / 2;
-        resizeGroupWords(wordCount);
+        slotLimit = sparse && slotCount < SPARSE_SLOT_COUNT ? Math.max(slotCount / 8, 2 * indexedCount) : slotCount / 2;
     }
 
     private void resizeGroupWords(int wordCount) {

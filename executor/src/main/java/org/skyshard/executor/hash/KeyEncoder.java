@@ -76,6 +76,15 @@ final class KeyEncoder {
         }
     }
 
+    /** Returns the hash of a group's key, from words indexed by word, then by group. */
+    long hashGroup(long[][] groupWords, int group) {
+        long hash = 0;
+        for (int word = 0; word < valueWordCount; word++) {
+            hash = combineHash(hash, groupWords[word][group]);
+        }
+        return hash;
+    }
+
     /** Returns one key's column for the listed groups, from words indexed by word, then by group. */
     ColumnVector decodeColumn(int key, long[][] groupWords, int[] groupIds, int count) {
         int word = getWordIndex(key);
@@ -195,9 +204,13 @@ final class KeyEncoder {
 
     private static void combineHashes(long[] words, int count, long[] hashes) {
         for (int i = 0; i < count; i++) {
-            long combined = hashes[i] + words[i];
-            hashes[i] = (combined ^ combined >>> 32) * 0x9E3779B97F4A7C15L;
+            hashes[i] = combineHash(hashes[i], words[i]);
         }
+    }
+
+    private static long combineHash(long hash, long word) {
+        long combined = hash + word;
+        return (combined ^ combined >>> 32) * 0x9E3779B97F4A7C15L;
     }
 
     private static long[] gatherWords(long[] words, int[] groupIds, int count) {

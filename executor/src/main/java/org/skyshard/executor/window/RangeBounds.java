@@ -3,14 +3,11 @@ package org.skyshard.executor.window;
 import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.util.function.IntBinaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.OrderedKeys;
-import org.skyshard.executor.aggregate.Segments;
-import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
@@ -25,12 +22,6 @@ final class RangeBounds {
      */
     static int[] computeBounds(WindowCall.Bound bound, int side, OrderedRows ordered) {
         SortKey key = ordered.getOrderKeys().getFirst();
-        if (ordered.getBatch().getColumn(key.getColumn()) instanceof DoubleColumn(double[] values)) {
-            int[] bounds = computeDoubleBounds(values, bound, side, ordered);
-            if (bounds != null) {
-                return bounds;
-            }
-        }
         IntBinaryOperator comparator =
                 createRowComparator(bound, key, ordered.getBatch().getColumn(key.getColumn()));
         int[] rows = ordered.getRows();
@@ -44,39 +35,6 @@ final class RangeBounds {
                     position++;
                 }
                 bounds[i] = position;
-            }
-        }
-        return bounds;
-    }
-
-    /** The common case of a time axis, without a comparator. Returns null if a value is NULL or the offset is infinite. */
-    private static int @Nullable [] computeDoubleBounds(
-            double[] values, WindowCall.Bound bound, int side, OrderedRows ordered) {
-        double shift = (bound.getKind() == WindowCall.Bound.Kind.PRECEDING ? -1 : 1) * toDouble(bound.getOffset());
-        double direction = ordered.getOrderKeys().getFirst().getDescending() ? -1 : 1;
-        int[] rows = ordered.getRows();
-        try (ArrayLease lease = new ArrayLease()) {
-            double[] ascending = lease.takeDoubles(ordered.getCount());
-            for (int i = 0; i < ordered.getCount(); i++) {
-                ascending[i] = values[rows[i]] * direction;
-                if (Double.isNaN(ascending[i])) {
-                    return null;
-                }
-            }
-            return Double.isInfinite(shift) ? null : mergeBounds(ascending, shift, side, ordered.getPartitions());
-        }
-    }
-
-    private static int[] mergeBounds(double[] ascending, double shift, int side, Segments partitions) {
-        int[] bounds = new int[partitions.getPositionCount()];
-        for (int partition = 0; partition < partitions.count(); partition++) {
-            int end = partitions.offsets()[partition + 1];
-            for (int i = partitions.offsets()[partition], bound = i; i < end; i++) {
-                double limit = ascending[i] + shift;
-                while (bound < end && (side == 0 ? ascending[bound] < limit : ascending[bound] <= limit)) {
-                    bound++;
-                }
-                bounds[i] = bound;
             }
         }
         return bounds;
@@ -97,7 +55,10 @@ final class RangeBounds {
     private static IntBinaryOperator createComparator(ColumnVector column, Literal offset, boolean subtracted) {
         int sign = subtracted ? -1 : 1;
         if (column instanceof DoubleColumn || column instanceof FloatColumn) {
-            double shift = sign * toDouble(offset);
+            double shift = sign
+                    * (offset.hasDoubleValue()
+                            ? offset.getDoubleValue()
+                            : toDecimal(offset).doubleValue());
             return (other, current) ->
                     Double.compare(getDouble(column, other) + 0.0, getDouble(column, current) + shift + 0.0);
         }
@@ -121,12 +82,6 @@ final class RangeBounds {
         return column instanceof DecimalColumn decimals
                 ? new BigDecimal(decimals.getBigInteger(row))
                 : BigDecimal.valueOf(OrderedKeys.encodeValue(column, row));
-    }
-
-    private static double toDouble(Literal offset) {
-        return offset.hasDoubleValue()
-                ? offset.getDoubleValue()
-                : toDecimal(offset).doubleValue();
     }
 
     private static BigDecimal toDecimal(Literal offset) {
