@@ -151,8 +151,8 @@ public final class CachedGroupTable {
             groupKeys.add(getKeyColumn(key, groups, groupCount));
         }
         // Many groups show their ranges, unless the keys have already left those of a cache.
-double marginFraction = denseCache == null && groupCount > CACHE_CREATION_ROW_COUNT ? 1.0 / 32 : 1.0 / 4;
-// A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
+        double marginFraction = denseCache == null && groupCount > CACHE_CREATION_ROW_COUNT ? 1.0 / 32 : 1.0 / 4;
+        // A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
         denseCache = groupCount > groupCountAtCacheCreation
                 ? DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners(), marginFraction)
                 : null;

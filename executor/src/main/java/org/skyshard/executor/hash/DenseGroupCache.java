@@ -50,7 +50,8 @@ final class DenseGroupCache {
 
     /** Returns a cache of all groups, given their keys, or null if it would be too sparse. Each range extends by {@code marginFraction} of its size on both sides. */
     static @Nullable DenseGroupCache createCache(
-            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners, double marginFraction) { if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
+            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners, double marginFraction) {
+        if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
             return null;
         }
         long cellLimit = Math.clamp((long) CELLS_PER_GROUP * groupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);

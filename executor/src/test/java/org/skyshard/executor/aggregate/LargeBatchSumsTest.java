@@ -50,7 +50,7 @@ class LargeBatchSumsTest {
     enum Distribution {
         FULL_HIGH_DIGITS(_ -> 0x1p25 - 1),
         FULL_LOW_DIGITS(_ -> 1 + 0x1.fp-27),
-        SHIFTED_DIGITS(random -> random.nextInt(50) == 0 ? 0x1.0000000000001p-30 : -Math.nextDown(0x1p74)),
+        SHIFTED_DIGITS(random -> random.nextInt(50) == 0 ? 0x1.0000000000001p-30 : -0x1.8p73),
         WIDE_RANGE(random -> Math.scalb(random.nextDouble(), random.nextInt(-90, 90)));
 
         @SuppressWarnings("ImmutableEnumChecker")

@@ -160,6 +160,25 @@ class GroupTableTest {
         assertThat(KeyGrid.findGrid(new double[] {Math.PI, Math.E, 1}, 3)).isNull();
     }
 
+    @Test
+    void findsAGroupThatWasInsertedWithoutItsCell() {
+        List<DataType> types = List.of(DataType.VARCHAR);
+        CachedGroupTable table = new CachedGroupTable(types);
+        int[] rows = IntStream.range(0, 2000).toArray();
+        int[] ids = new int[rows.length];
+        // The second batch brings a string that the cache cannot yet locate, and the third repeats it.
+        for (int stringCount : new int[] {20, 21, 21}) {
+            Batch batch = Batches.fromRows(
+                    types,
+                    IntStream.of(rows)
+                            .mapToObj(row -> List.<Object>of("s" + row % stringCount))
+                            .toList());
+            table.insertRows(batch.columns(), rows, rows.length, ids);
+            assertThat(ids)
+                    .isEqualTo(IntStream.of(rows).map(row -> row % stringCount).toArray());
+        }
+    }
+
     private static Object createKey(Random random, DataType type, int value, boolean withOutliers) {
         boolean outlier = withOutliers && random.nextInt(100) == 0;
         if (random.nextInt(20) == 0) {
