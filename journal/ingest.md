@@ -28,6 +28,21 @@ several hundred MB and 400 MB heaps, the sorts spill and the load takes 5.5 s.
 The remaining limit is the block count: unordered input gives segments x chunks blocks. At production size that needs a second
 shuffle level, which does not exist; input grouped by sky area does not need it.
 
+## Unordered input
+15 million detections in random order, from 16 Parquet files, on one 8-core worker of a loaded machine. A warm load took 25 processor
+seconds, or 600,000 rows per second and core. A quiet machine with 32 cores nevertheless loaded 101 million rows at only 3.0 to 3.3
+million per second, with idle processors: its disk writes 550 MB/s.
+
+| finding | change | gain |
+| --- | --- | --- |
+| Gathering each block from a 64 MB segment took 10% of the time, in cache misses. | Gather half a segment at a time. | 4.8% in the profile; the total changed by less than its noise. A whole segment at a time gave 3.7%, but overlap copies make its size unbounded. |
+| The disk was idle until staging, and the kernel then wrote the older shuffle files beside the release. | Each chunk file of 4 MB or more is fsynced when it is written. | None on a fast disk. |
+| Four units exhausted a 444 MB heap, and the load succeeded only on its retry. Each buffers a row group of 48 MB outside its budget. | One thread for each 192 MB of heap. | No retry in one run. That heap holds a third of the input. |
+| Load threads competed with lookups and the compiler. | They run at the priority of scans. | Not measured alone. |
+
+The sort of a chunk has the same cache misses (8%), and hash tables of parent IDs take 12%; neither was changed. For 2 million rows in one
+file, CSV took 15 processor seconds (24 MB per second and core, a third of it type inference) and FITS 6.7.
+
 ## Retry is resume
 The first plan revoked a lost worker's units inside a phase, as queries do, with a checkpoint for coordinator failures beside
 it. Instead every unit is deterministic, a worker keeps each finished unit's output and result in one file, and any failure

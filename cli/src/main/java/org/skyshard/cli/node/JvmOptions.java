@@ -10,6 +10,8 @@ import org.skyshard.common.SkyshardException;
 
 /** The options of a node's JVM, shared by {@code cluster start} and {@code node}. */
 public final class JvmOptions {
+    static final int MAX_REGION_MEGABYTES = 16;
+
     private static final long MIN_HEAP_BYTES = 64 << 20;
     private static final long FIXED_NATIVE_BYTES = 256 << 20;
 
@@ -53,7 +55,8 @@ public final class JvmOptions {
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 // Column buffers below half a region are allocated in the young generation.
-                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, 16) + "m",
+                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, MAX_REGION_MEGABYTES)
+                        + "m",
                 "-XX:MinHeapFreeRatio=30",
                 "-XX:TrimNativeHeapInterval=20000",
                 // Writes to the mapped statistics file can stall a safepoint behind a busy disk.

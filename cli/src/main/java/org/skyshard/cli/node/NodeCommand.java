@@ -91,6 +91,7 @@ public final class NodeCommand {
                     components.accept(worker);
                     worker.start();
                     IdleHeapReleaser.releaseHeap();
+                    components.accept(new HeapPreToucher());
                     components.accept(
                             new IdleHeapReleaser(runtime.getConfiguration().settings()));
                     runtime.registerNode();

@@ -26,7 +26,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
      * workers on one machine would spend at once, whether or not they later scan. Enable it for a small worker that has
      * idle cores after its start.
      */
-    public static final int MIN_CORE_COUNT = 4;
+    private static final int MIN_CORE_COUNT = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorWarmUp.class);
     /** The warm-up's memory is in no budget, so a smaller heap could run out during a load. */
