@@ -83,3 +83,51 @@ clients get a counting pass first and then a Content-Length.
 Storing each result in its requested format would double the disk use and fix the format at submission. Encoders are
 deterministic instead, so a range is served by encoding again and skipping: resuming a 636 MB Parquet file from its middle
 took 2.3 s and gave the same checksum. The cost is that random access is slow.
+
+## Parallel encoding, and the limit in the client
+
+`SELECT * FROM object` (10.1 million rows, 1.6 GB of Parquet) ran at 340 to 400 MB/s from request to last byte on an idle
+32-core machine, against a goal of 500. Local figures below are from the shared machine at load averages of 20 to 80, where
+wall times vary twofold, so most decisions rest on processor profiles.
+
+| change | evidence | result |
+| --- | --- | --- |
+| Encode segments (row groups, or 512 KiB of rows) on up to ten threads, and append them in order | One thread bounded Parquet at about 780 MB/s and CSV at 130 MB/s. | CSV 300 MB/s at load 50, and 600 MB/s with the changes below. Parquet gained nothing measurable by itself: the reader was the next limit. |
+| Write a partial's file from all scan threads at their own offsets | Guess: the writer's lock serialized the scan. | **Worse.** 72% of the scan threads' samples were in `pwrite`, presumably spinning on the inode lock. Not committed. |
+| One thread writes the file while the others keep buffering | The profile above. | Scan thread samples fell from 4,321 to 882. |
+| Decode frames through one buffer | Allocating each frame's body was 22% of the reading thread. | Its samples fell from 785 to 477, together with the next row. |
+| Open three parts ahead | A holder checksums a whole part before its first byte. | Not measured alone. |
+| Let gRPC queue 1.5 MiB for a bulk stream instead of 32 KiB | The sender and the transport thread took turns. | No change was visible at load 52 (3.7 to 4.2 s against 4.0 to 4.7 s). Kept, since their times otherwise add. |
+| Gather a row group one column at a time, and reuse the most recently freed encoder | For a 44 MB result, ten sets of buffers made garbage collection 20% of the coordinator's samples. | Not measured alone. |
+
+On the idle machine, a build with all but the last of these changes, and with faster scans, gave 567 to 598 MB/s for a synchronous query, 486 MB/s for a job (1.2 s
+until the headers and 2.1 s for the download), and 745 MB/s of VOTable. A job cannot do much better there: its result is synced
+before it completes, and that disk writes 400 to 650 MB/s.
+
+**A fault of the first version.** A cleared string builder keeps a small dictionary, so a row group's bytes could depend on
+what its encoder had done before, and so on how much memory the download had. A resumed download could then have differed. It
+was found by reading the builder; string columns now get a new one, and a test compares a reused encoder with a new one.
+
+**The client.** All the server's profiles were flat, and our own client was still slow. The same stored 520 MB result, at load 42:
+
+| client | MB/s | processor seconds for each GB |
+| --- | --- | --- |
+| the JDK's `HttpClient` | 153-234 | 3.5-5.4 |
+| the same, with callbacks on its selector thread | 267-371 | 2.9-3.8 |
+| the same, with 256 KiB buffers | 336-432 | 1.5-2.2 |
+| both | 655-765 | 1.8-2.1 |
+| the JDK's blocking `HttpURLConnection` | 811-950 | 0.3-0.5 |
+
+The buffer size is a property of the whole JVM, and `HttpURLConnection` keeps five connections and can repeat a POST. `TapClient`
+now uses the blocking Apache HttpClient, which Calcite had already brought into the distribution. At 4,000 lookups a second the
+benchmark's process used 35 to 36 s of processor time instead of 67 to 72 s, in two alternating runs. One earlier run of the new
+client, against a cold coordinator at load 84, reached the benchmark's limit of 10,000 pending queries; the old client's next
+run had a median of 1.2 s. This changes the measuring tool as well as the command line, so part of any gain in the benchmark
+since then belongs to the client and not to the server.
+
+With this client the idle machine gave 536 to 625 MB/s synchronously and 458 to 493 MB/s for a job. The download itself runs at about
+760 MB/s. The busiest single thread in the local profiles is the worker's transport thread, at about 1 s for each GB, so the next step
+would be to read several parts over several connections.
+
+Not built: sending a synchronous result while its scan runs. A failure could then only break the connection, and could not
+name the unreachable chunks.

@@ -19,6 +19,7 @@ import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.rpc.Lane;
@@ -108,15 +109,22 @@ final class ResultWriter implements AutoCloseable {
         return references;
     }
 
-    /** A part may be hours old: the cause of its failure may have passed, or a holder may have left or lost its disk. */
+    /**
+     * A part may be hours old: the cause of its failure may have passed, a holder may have left or lost its disk, or a
+     * worker may have returned that can hold a missing replica.
+     */
     private boolean needsRewrite(LargePart part) {
-        return part.file().isCompletedExceptionally()
-                || part.file().state() == Future.State.SUCCESS
-                        && !part.file().resultNow().holderIds().stream()
-                                .allMatch(id -> runtime.getMembership()
-                                        .findNode(id)
-                                        .filter(part.workers()::contains)
-                                        .isPresent());
+        if (part.file().state() != Future.State.SUCCESS) {
+            return part.file().isDone();
+        }
+        List<String> holderIds = part.file().resultNow().holderIds();
+        Membership membership = runtime.getMembership();
+        return !holderIds.stream()
+                        .allMatch(id -> membership
+                                .findNode(id)
+                                .filter(part.workers()::contains)
+                                .isPresent())
+                || holderIds.size() < files.getReplicaCount() && !part.workers().containsAll(membership.getWorkers());
     }
 
     /** Returns null for a partial that must be packed. */
