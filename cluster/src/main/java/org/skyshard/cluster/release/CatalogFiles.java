@@ -1,14 +1,18 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.placement.Placement;
@@ -30,6 +34,8 @@ final class CatalogFiles {
     private final ReleaseServices services;
     private final Map<String, ReleaseManifest> manifestsByHash = new ConcurrentHashMap<>();
     private final Map<String, Placement> placementsByName = new ConcurrentHashMap<>();
+
+    private final Striped<Lock> loadLocks = Striped.lazyWeakLock(1 << 16);
 
     CatalogFiles(ReleaseServices services) {
         this.services = services;
@@ -101,9 +107,25 @@ final class CatalogFiles {
                 || name.equals(release.getTargetPlacement().getName());
     }
 
+    /** Unlike in {@code computeIfAbsent}, the wait for another thread's load can be interrupted: its holders may be silent. */
     private <T> T loadOnce(Map<String, T> cache, String key, Supplier<T> loader) {
         T cached = cache.get(key);
-        return cached != null ? cached : cache.computeIfAbsent(key, _ -> loader.get());
+        if (cached != null) {
+            return cached;
+        }
+        Lock lock = loadLocks.get(key);
+        try {
+            lock.lockInterruptibly();
+        } catch (InterruptedException interruption) {
+            throw Concurrency.restoreInterrupt(interruption);
+        }
+        try {
+            T value = Objects.requireNonNullElseGet(cache.get(key), loader);
+            cache.put(key, value);
+            return value;
+        } finally {
+            lock.unlock();
+        }
     }
 
     private FileReferenceMessage writeFile(String name, byte[] data) {

@@ -218,9 +218,13 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     private AtomicReference<Placement> getPlacementCell(ReleaseRecord release) {
-        return placements.computeIfAbsent(
-                release.getManifestHash(),
-                _ -> new AtomicReference<>(catalogFiles.loadPlacement(release.getPlacement())));
+        AtomicReference<Placement> cell = placements.get(release.getManifestHash());
+        if (cell != null) {
+            return cell;
+        }
+        // Loaded outside the map's lock, for which no waiting query could be interrupted.
+        Placement placement = catalogFiles.loadPlacement(release.getPlacement());
+        return placements.computeIfAbsent(release.getManifestHash(), _ -> new AtomicReference<>(placement));
     }
 
     private void loadReleases() {

@@ -136,6 +136,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
 
     private void updateRoute() {
+        if (attempts.stream()
+                .anyMatch(attempt -> attempt.isOlderThan(RouteSelector.SUSPICION_DELAY)
+                        && !attempt.isOlderThan(MAXIMUM_RESTART_AGE))) {
+            selector.probeRandomWorker();
+        }
         Route selected = selector.selectRoute();
         if (selected.getClass() != route.getClass()) {
             LOG.warn(
@@ -172,11 +177,15 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             this.redirectable = redirectable;
         }
 
+        boolean isOlderThan(Duration age) {
+            return System.nanoTime() - startNanos > age.toNanos();
+        }
+
         synchronized void interruptFor(Route selected) {
             if (!finished
                     && interruptingRoute instanceof Route.Local
                     && isUsable(selected, redirectable)
-                    && System.nanoTime() - startNanos < MAXIMUM_RESTART_AGE.toNanos()) {
+                    && !isOlderThan(MAXIMUM_RESTART_AGE)) {
                 interruptingRoute = selected;
                 thread.interrupt();
             }

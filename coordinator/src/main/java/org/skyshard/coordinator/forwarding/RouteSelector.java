@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
@@ -16,11 +17,11 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 
 /**
  * Decides whether this coordinator is cut off. Silent workers alone do not show that, since they may be down: a peer must
- * reach them. It sends no request while every probe is answered quickly. For one thread.
+ * reach them. For one thread.
  */
 final class RouteSelector {
     /** A probe that is pending for this long makes the selector probe other nodes too. */
-    private static final Duration SUSPICION_DELAY = Duration.ofMillis(150);
+    static final Duration SUSPICION_DELAY = Duration.ofMillis(150);
 
     /** With the intervals before and after it, this keeps the first lookup after a partition under 2 s. */
     static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
@@ -34,6 +35,15 @@ final class RouteSelector {
     RouteSelector(NodeRuntime runtime, NodeHealth health) {
         this.runtime = runtime;
         this.health = health;
+    }
+
+    /** Probes one worker, for a query that may be waiting for something other than a task, such as a new manifest. */
+    void probeRandomWorker() {
+        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        if (!workers.isEmpty()) {
+            health.requestProbe(workers.get(ThreadLocalRandom.current().nextInt(workers.size()))
+                    .id());
+        }
     }
 
     Route selectRoute() {
@@ -51,9 +61,11 @@ final class RouteSelector {
         Set<String> silentIds = health.listSilentNodes(SILENCE_TIMEOUT);
         List<NodeInfo> answeringPeers =
                 peers.stream().filter(peer -> !silentIds.contains(peer.id())).toList();
+        // A peer's probe starts later than the first worker's, and asking a silent peer would delay the redirection.
+        Set<String> slowIds = health.listSilentNodes(SILENCE_TIMEOUT.dividedBy(2));
         for (NodeInfo peer : answeringPeers) {
             // Checked again afterwards, because the workers may only have been slow.
-            if (lacksConnectivity() && isPeerConnected(peer) && lacksConnectivity()) {
+            if (!slowIds.contains(peer.id()) && lacksConnectivity() && isPeerConnected(peer) && lacksConnectivity()) {
                 return new Route.Forward(peer);
             }
         }
