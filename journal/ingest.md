@@ -31,12 +31,13 @@ shuffle level, which does not exist; input grouped by sky area does not need it.
 ## Unordered input
 15 million detections in random order, from 16 Parquet files, on one 8-core worker of a loaded machine. A warm load took 25 processor
 seconds, or 600,000 rows per second and core. A quiet machine with 32 cores nevertheless loaded 101 million rows at only 3.0 to 3.3
-million per second, with idle processors: its disk writes 550 MB/s.
+million per second, with idle processors. Its disk writes 550 MB/s, and 13 s of the 30 followed the last phase: the fsync of 5.6 GB. Deleting the
+shuffle files was suspected too, but takes 0.1 to 0.2 s per GB.
 
 | finding | change | gain |
 | --- | --- | --- |
 | Gathering each block from a 64 MB segment took 10% of the time, in cache misses. | Gather half a segment at a time. | 4.8% in the profile; the total changed by less than its noise. A whole segment at a time gave 3.7%, but overlap copies make its size unbounded. |
-| The disk was idle until staging, and the kernel then wrote the older shuffle files beside the release. | Each chunk file of 4 MB or more is fsynced when it is written. | None on a fast disk. |
+| The disk was idle until staging, and the kernel then wrote the older shuffle files beside the release. | Each chunk of 4 MB or more is fsynced when it is written. | None on a fast disk. |
 | Four units exhausted a 444 MB heap, and the load succeeded only on its retry. Each buffers a row group of 48 MB outside its budget. | One thread for each 192 MB of heap. | No retry in one run. That heap holds a third of the input. |
 | Load threads competed with lookups and the compiler. | They run at the priority of scans. | Not measured alone. |
 

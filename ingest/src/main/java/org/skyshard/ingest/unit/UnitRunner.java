@@ -32,8 +32,8 @@ import org.skyshard.storage.StoredFile;
  */
 public final class UnitRunner {
     /**
-     * A release file of this size is fsynced at once, so that the disk works while other units compute. Otherwise the
-     * kernel would write the older shuffle files first, which need never reach the disk.
+     * A unit that writes this much fsyncs its files at once, so that the disk works while other units compute. Otherwise
+     * the kernel would write the older shuffle files first, which need never reach the disk.
      */
     private static final long EARLY_SYNC_BYTES = 4 << 20;
 
@@ -64,12 +64,14 @@ public final class UnitRunner {
                 UnitFileWriter output = store.createWriter(key, request.getUnit())) {
             resources.reserveDisk(0);
             UnitResult result = computeResult(phase, request, resources, output);
-            for (FileInfo file : getReleaseFiles(key, result)) {
+            List<FileInfo> releaseFiles = getReleaseFiles(key, result);
+            boolean isLarge = releaseFiles.stream().mapToLong(FileInfo::sizeBytes).sum() >= EARLY_SYNC_BYTES;
+            for (FileInfo file : releaseFiles) {
                 resources.checkCancelled();
                 Path path = files.resolvePath(file.name());
                 Files.createDirectories(path.getParent());
                 Path temporaryPath = resources.getDirectory().resolve(file.name());
-                if (file.sizeBytes() >= EARLY_SYNC_BYTES) {
+                if (isLarge) {
                     LocalFileStore.syncPath(temporaryPath);
                 }
                 Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
