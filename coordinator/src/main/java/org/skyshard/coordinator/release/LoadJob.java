@@ -197,7 +197,10 @@ final class LoadJob {
         verifyChecksums = true;
         long startNanos = System.nanoTime();
         catalog.stageRelease(manifest, writer.getPlacement());
-        LOG.info("{}: staging took {} ms", directory, Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        LOG.info(
+                "{}: staging took {} ms",
+                directory,
+                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     }
 
     /** The catalog's cache may not show a new load at once, so absence counts only after presence. */

@@ -65,7 +65,8 @@ public final class UnitRunner {
             resources.reserveDisk(0);
             UnitResult result = computeResult(phase, request, resources, output);
             List<FileInfo> releaseFiles = getReleaseFiles(key, result);
-            boolean isLarge = releaseFiles.stream().mapToLong(FileInfo::sizeBytes).sum() >= EARLY_SYNC_BYTES;
+            boolean isLarge =
+                    releaseFiles.stream().mapToLong(FileInfo::sizeBytes).sum() >= EARLY_SYNC_BYTES;
             for (FileInfo file : releaseFiles) {
                 resources.checkCancelled();
                 Path path = files.resolvePath(file.name());
