@@ -27,6 +27,7 @@ public final class SettingNames {
             "planner.exchange_bytes",
             "query.direct_producers",
             "query.disk_quota",
+            "query.duplicated_percent",
             "query.heartbeat_timeout",
             "query.hedge_delay",
             "query.progress_timeout",

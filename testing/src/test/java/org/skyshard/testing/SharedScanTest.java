@@ -51,7 +51,9 @@ class SharedScanTest {
                         "query.direct_producers",
                         "1",
                         "planner.exchange_bytes",
-                        "1m"));
+                        "1m",
+                        "query.duplicated_percent",
+                        "0"));
         client = new TapClient(cluster.getUrl(1));
         ProcessCluster.runCommand(
                         "release",

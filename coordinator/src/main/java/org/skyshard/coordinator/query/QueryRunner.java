@@ -83,7 +83,8 @@ public final class QueryRunner {
                 settings.getDuration("query.heartbeat_timeout", defaults.heartbeatTimeout()),
                 settings.getDuration("query.progress_timeout", defaults.progressTimeout()),
                 settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
-                settings.getDuration("query.hedge_delay", defaults.hedgeDelay()));
+                settings.getDuration("query.hedge_delay", defaults.hedgeDelay()),
+                settings.getInt("query.duplicated_percent", defaults.duplicatedPercent()));
     }
 
     /** A large cluster takes longer to restart, and its scans have more work to lose. */
@@ -97,7 +98,8 @@ public final class QueryRunner {
                 settings.heartbeatTimeout(),
                 settings.progressTimeout(),
                 runtime.getConfiguration().settings().getDuration("query.unavailable_grace", defaultGrace),
-                settings.hedgeDelay());
+                settings.hedgeDelay(),
+                settings.duplicatedPercent());
     }
 
     /**

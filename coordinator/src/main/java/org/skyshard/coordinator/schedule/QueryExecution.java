@@ -98,6 +98,8 @@ public final class QueryExecution {
                     abandonTask(task);
                 } else if (query.interactive()) {
                     dispatcher.hedgeIfSlow(task);
+                } else {
+                    dispatcher.duplicateIfLast(task);
                 }
             }
         }

@@ -9,13 +9,18 @@ import java.time.Duration;
  * @param progressTimeout how long a node may send heartbeats without making progress on any task
  * @param unavailableGrace how long a unit may have no reachable replica before the query fails
  * @param hedgeDelay when an interactive task is duplicated within the hedging budget; at ten times this, regardless
+ * @param duplicatedPercent the last share of a scan's chunks, which idle replicas may duplicate
  */
 public record SchedulerSettings(
-        Duration heartbeatTimeout, Duration progressTimeout, Duration unavailableGrace, Duration hedgeDelay) {
+        Duration heartbeatTimeout,
+        Duration progressTimeout,
+        Duration unavailableGrace,
+        Duration hedgeDelay,
+        int duplicatedPercent) {
     public static final SchedulerSettings DEFAULT = new SchedulerSettings(
-            Duration.ofSeconds(6), Duration.ofSeconds(60), Duration.ofSeconds(15), Duration.ofMillis(40));
+            Duration.ofSeconds(6), Duration.ofSeconds(60), Duration.ofSeconds(15), Duration.ofMillis(40), 3);
 
     public SchedulerSettings withHedgeDelay(Duration delay) {
-        return new SchedulerSettings(heartbeatTimeout, progressTimeout, unavailableGrace, delay);
+        return new SchedulerSettings(heartbeatTimeout, progressTimeout, unavailableGrace, delay, duplicatedPercent);
     }
 }

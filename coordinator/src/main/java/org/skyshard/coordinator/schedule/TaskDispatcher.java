@@ -1,9 +1,13 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
+import org.skyshard.exchange.ChunkLedger;
+import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.plan.Stages;
 
 /** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
@@ -149,6 +153,39 @@ final class TaskDispatcher {
         }
     }
 
+    /**
+     * Duplicates the last chunks of a scan on idle replicas, since a slow worker cannot yield the ones that it has begun. The
+     * ledger keeps whichever result arrives first.
+     */
+    void duplicateIfLast(Task task) {
+        StageExecution stage = task.stage;
+        ChunkLedger<Partial> ledger = stage.getLedger();
+        if (task.hedged
+                || !stage.isChunkStage()
+                || 100L * ledger.getAcceptedCount()
+                        < (100L - settings.duplicatedPercent()) * ledger.getPlannedCount()) {
+            return;
+        }
+        // The first call only notes the task, so that one that is about to finish is left alone.
+        if (!task.reportedSlow) {
+            task.reportedSlow = true;
+            return;
+        }
+        long nanos = environment.getNanos();
+        Assignment assignment = assigner.assign(
+                stage,
+                RoaringBitmap.and(task.remainingUnits, ledger.getMissingUnits()),
+                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0
+                        && stage.tasks.stream()
+                                .noneMatch(other -> other.getNodeId().equals(node)));
+        if (assignment.unassignedUnits().isEmpty()) {
+            task.hedged = true;
+            counters.add("duplicated_chunks", task.remainingUnits.getCardinality());
+            stage.startedUnits.andNot(task.remainingUnits);
+            startTasks(stage, assignment.unitsByNode()).forEach(duplicate -> duplicate.hedged = true);
+        }
+    }
+
     /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
     void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
         RoaringBitmap transferred = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, successorId));
@@ -160,7 +197,8 @@ final class TaskDispatcher {
         }
     }
 
-    private void startTasks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
+    private List<Task> startTasks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
+        List<Task> tasks = new ArrayList<>();
         TaskRequests requests = new TaskRequests(query, stage, unitsByNode.size() + stage.tasks.size());
         unitsByNode.forEach((nodeId, units) -> {
             counters.add(
@@ -169,7 +207,9 @@ final class TaskDispatcher {
             stage.startedUnits.or(units);
             Task task = new Task(stage, nodeId, units, environment.getNanos());
             stage.tasks.add(task);
+            tasks.add(task);
             task.cancellation = environment.startTask(task, requests.createRequest(units));
         });
+        return tasks;
     }
 }

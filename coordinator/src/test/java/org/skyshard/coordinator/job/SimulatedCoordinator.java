@@ -26,6 +26,14 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     final QueryExecution execution;
     boolean running = true;
     long pausedUntil;
+    /** With so few chunks, the default share would never duplicate one. */
+    private static final SchedulerSettings SETTINGS = new SchedulerSettings(
+            SchedulerSettings.DEFAULT.heartbeatTimeout(),
+            SchedulerSettings.DEFAULT.progressTimeout(),
+            SchedulerSettings.DEFAULT.unavailableGrace(),
+            SchedulerSettings.DEFAULT.hedgeDelay(),
+            15);
+
     private final WorkerLoads workerLoads = new WorkerLoads();
     private final Simulation simulation;
     private final JobLease lease;
@@ -45,7 +53,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
         this.localExecutor = new SimulatedWorker(simulation, record.getOwner());
         this.execution = new QueryExecution(
                 simulation.createSpecification(lease.key()),
-                SchedulerSettings.DEFAULT,
+                SETTINGS,
                 this,
                 simulation.checkpoints.getOrDefault(
                         record.getCheckpoint().getName(), ExecutionSnapshot.getDefaultInstance()));

@@ -80,24 +80,25 @@ public final class ConvoyScheduler implements AutoCloseable {
     /** Gives up, for all queries together, some of the chunks of which the successor has a replica, and returns their count. */
     public int yieldChunks(YieldRequest request) {
         RoaringBitmap candidates = UnitSets.decode(request.getChunks());
-        RoaringBitmap yielded = new RoaringBitmap();
+        RoaringBitmap chunks = new RoaringBitmap();
         lock.runLocked(() -> {
-            for (Convoy convoy : List.copyOf(convoys.values())) {
-                if (convoy.key.manifestHash().equals(request.getManifestHash())) {
-                    RoaringBitmap chunks = convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos());
-                    yielded.or(chunks);
-                    boolean lasting =
-                            Backlogs.isLasting(convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
-                    for (ScanTask task : List.copyOf(convoy.tasks)) {
-                        yieldChunks(
-                                task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId(), lasting);
-                    }
+            List<Convoy> releaseConvoys = convoys.values().stream()
+                    .filter(convoy -> convoy.key.manifestHash().equals(request.getManifestHash()))
+                    .toList();
+            releaseConvoys.forEach(
+                    convoy -> chunks.or(convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos())));
+            boolean lasting = releaseConvoys.stream()
+                    .anyMatch(convoy ->
+                            Backlogs.isLasting(convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos()));
+            for (Convoy convoy : releaseConvoys) {
+                for (ScanTask task : List.copyOf(convoy.tasks)) {
+                    yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId(), lasting);
                 }
             }
             backlog.update(convoys.values());
         });
-        counters.yieldedChunks().add(yielded.getCardinality());
-        return yielded.getCardinality();
+        counters.yieldedChunks().add(chunks.getCardinality());
+        return chunks.getCardinality();
     }
 
     private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId, boolean lasting) {
