@@ -74,3 +74,45 @@ The Vector API is very slow until the optimizing compiler has run. The first 80 
 next 24-26 s; 42% of the first run's samples were in uncompiled vector code and 32% in the compiler. No JVM option helped (two
 runs each): compile thresholds scaled by 0.1 gave 150-156 s, blocking compilation of the kernels 120-137 s, and eight compiler
 threads 114-124 s.
+
+## A second round
+Measured as in [compact-batches.md](compact-batches.md), in ns per row.
+
+| Copying, checking and decoding 56 bytes, best of 6 | AVX2 | AVX-512 |
+| --- | --- | --- |
+| copy, CRC-32, copy | 7.7 | 4.9 |
+| the same with one buffer for all columns | 7.6 | 4.7 |
+| the same with CRC-32C | 5.6 | 4.7 |
+| touching each 4 KB page first | 5.9 | 4.8 |
+| CRC-32C on the mapping, then one copy | 7.0 | 3.8 |
+| one copy without a checksum | 3.1 | 3.2 |
+
+Avoiding the first copy lost under AVX2, and would verify other bytes than those decoded. So the page directory's second version
+only changes the checksum; page headers keep Parquet's CRC-32. In the mix the checksum fell from 6.2 to 3-4 ns.
+
+| Change | Effect by itself |
+| --- | --- |
+| Readers keep their arrays between slices | 15 bytes less allocation per row; no time gained |
+| NULLs of REAL columns spread by a permutation table, straight into the vector | 2.2 to about 1 ns in the mix. With AVX-512 these 256-bit vectors were boxed in one of two runs (30 bytes per row), so that uses its expand instruction |
+| Dictionary values gathered straight into the vector, after loading the dictionary in order | about 1 ns less in the mix |
+| A request for under 7% of a batch skips pages without such rows, and decodes single values | alone: 6.4 to 3.1 ns for the light curves of 2% of the objects, 7.3 to 4.4 for very rare rows, 11.1 to 10.1 for one row in 250 |
+
+One row in 250 still needs every page copied and checked. A column that two queries read in one batch is decoded whole for
+the next 64 batches, so the mix neither gains nor loses.
+
+Splitting bytes with compression, for smaller files, remains unbuilt.
+
+## Cold lookups
+A lookup read its pages one after another, so on a busy disk it waited in the queue once for each column and chunk. It now
+advises the kernel of all pages first (`posix_madvise` on the file's mapping). Medians of 150 lookups in a new JVM, on an idle local disk,
+in two runs:
+
+| | Without advice, us | With advice, us |
+| --- | --- | --- |
+| one row of 45 columns, not cached | 2,371, 2,700 | 1,302, 1,268 |
+| a light curve of 6 columns, not cached | 1,539, 1,340 | 751, 630 |
+| one row of 45 columns, cached | 507, 477 | 574, 539 |
+
+Advice costs cached lookups up to 13%, so it is given only for 10 s after lookups have waited for the disk. The number of disk
+operations is unchanged: reading through from one column's page to the next would cost as much as a second operation at
+100 MiB/s and 2,000 operations per second.

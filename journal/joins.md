@@ -48,3 +48,18 @@ by side on a loaded machine:
 The fifth row suggests that reusing the arrays gains little by itself; allocation over these queries fell from 353 to 142 bytes
 for each row. A merge join on the stored offsets would be faster still, but needs both inputs to keep their row numbers through
 every operator.
+
+## Parents joined to their children
+`object LEFT JOIN detection` still copied every child row into a build. The executor now rewrites it as the inner join, which is a
+view in the shared scan, followed by the parents that an anti join with the matched IDs leaves. SEMI and ANTI joins use the same
+matched IDs, and their build keeps one row for each parent. No new operator was needed, and the second use of the inner join shares
+all its nodes with the first. Alone, in ns per detection row, side by side:
+
+| query | before | after | as an inner join |
+| --- | --- | --- | --- |
+| LEFT JOIN of all detections, grouped by class | 29.0 | 15.9 | 7.5 |
+| LEFT JOIN of one band, counted for each object | 12.1 | 6.1 | 2.2 |
+| EXISTS with a signal-to-noise cut | 11.2 | 8.9 | |
+
+The outer joins count a child column, which they must decode because it can be NULL there; the inner joins need not. A join to a
+per-object and per-band aggregate still hashes two keys for each row, and takes 65 ns where one key takes 25.

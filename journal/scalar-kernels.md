@@ -49,3 +49,24 @@ concatenation. Afterwards, in three alternating runs, in ns per row with our dec
 
 The other 19 that DuckDB can run were 1.7 to 23 times faster here. `TAN`, the inverse trigonometric functions, galactic
 coordinates and DECIMAL arithmetic still make one library call for each row.
+
+## A second round
+35 more queries, each with another function or join, were run alone and ranked. Times are ns per detection row for the whole query,
+old and new side by side under AVX2 ([method](compact-batches.md)). All results keep their bits.
+
+| Query | Before | After | How |
+| --- | --- | --- | --- |
+| `POWER(10, ...)` of a visit column | 13.9 | 7.9 | computed once for each row of the replicated table |
+| `ACOS` of a visit column | 11.1 | 5.5 | the same |
+| HEALPix order 7 and 10 of detections | 12.2, 14.9 | 7.0, 7.8 | a row that is closer to an earlier one than that is to its cell's edges shares its cell |
+| HEALPix order 5 of objects, 80 for each cell | 19.5 | 22.0 | the same; a loss, since such rows are far apart |
+| `POWER` with exponents 1.5, 0.5 and 3 | 23.8 | 15.7 | 0.5 is a square root |
+| `MOD` of a date by a period | 8.4 | 7.1 | a fused multiply-add, checked afterwards |
+| a magnitude histogram with a conditional count | 17.5 | 13.8 | the logarithm in single precision, and exactly only near a bin's edge: 0.6 against 1.7 ns for the exact logarithm alone |
+| `SUM(CASE ...)` for six bands | 9.2 | 8.7 | the first branch is copied, not blended |
+
+`a > c * b` on REAL columns is one pass in double precision (0.33 ns, against an estimated 0.7 for four passes). A first version decided in
+single precision with a tolerance; it was no faster, and needed a proof.
+
+Still slow: `ATAN2` and `DISTANCE` beyond 5.7 degrees, which call the library for each row. Their queries took 57 and 114 ns in a run in which
+simple ones took 8 to 20.

@@ -73,6 +73,6 @@ Measured with `-XX:UseAVX=2` on the same machine, each against the row before it
 
 With AVX-512 the first three together gained 1.5%.
 
-## Not done
-Reading single rows of output-only columns. A column is skipped only if no row of the batch survives. In the mix the column
-is nearly always decoded for another query, but a lone selective extraction decodes all of its columns.
+## Later changes
+[compact-batches.md](compact-batches.md) covers selective queries, and the bytes that replaced the integers of option 3.
+[file-encoding.md](file-encoding.md) covers reading single rows of a column.

@@ -110,7 +110,6 @@ final class CompactGraph {
      */
     @Nullable
     RowBatch selectRows(Selection rows, int firstConjunct) {
-
         input.sourceSelection = rows;
         input.allRows.setAll(rows.getCount());
         if (sourceMapping != null && parentMapping != null) {

@@ -62,6 +62,12 @@ public final class ExpressionGraph {
         sharedValues.clear();
     }
 
+    /** Returns every node's arrays to the pool, before the graph is discarded. */
+    public void releaseVectors() {
+        nodes.values().forEach(Node::release);
+        releaseScratch();
+    }
+
     /** Returns the selection and the scratch arrays to the pool, which invalidates the selections of the views. */
     public void releaseScratch() {
         for (int index = 0; index < scratchBuffers.size(); index++) {

@@ -91,7 +91,7 @@ public record HealpixKernel(int order) implements Kernel {
         ValueRange decRange = ValueRange.find(dec, firstRow, endRow);
         double south = decRange.minimum() - Sphere.TOLERANCE;
         double north = decRange.maximum() + Sphere.TOLERANCE;
-        if (!(south >= -90 && north <= 90 && north - south < 2 * Healpix.getCellRadius(order))) {
+        if (!(south >= -90 && north <= 90 && north - south < Healpix.getCellRadius(order))) {
             return false;
         }
         ValueRange raRange = ValueRange.find(ra, firstRow, endRow);

@@ -106,6 +106,11 @@ final class ScanPass {
                 Math.min(batchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
     }
 
+    /** Leaves the arrays in the pool for the pass that replaces this one. */
+    void releaseVectors() {
+        tables.values().forEach(table -> table.graph.releaseVectors());
+    }
+
     void execute(SliceExecution execution) {
         for (PipelineAddress address : otherPipelines) {
             execution.runStep(address, (instance, pipeline) -> instance.runPipeline(pipeline, 0));

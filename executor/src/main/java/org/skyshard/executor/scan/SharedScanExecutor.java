@@ -61,6 +61,7 @@ public final class SharedScanExecutor implements SharedScan {
 
     /** Returns false if an instance failed. */
     private boolean compilePasses(String sliceTable, List<CompiledInstance> instances) {
+        passes.values().forEach(ScanPass::releaseVectors);
         passes.clear();
         if (instances.isEmpty()) {
             tables.clear();

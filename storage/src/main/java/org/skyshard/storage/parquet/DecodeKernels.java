@@ -69,22 +69,41 @@ final class DecodeKernels {
         }
     }
 
-    /** Spreads consecutive values over the rows whose bit is set in {@code validity}, and stores NaN in the others. The target needs 8 spare elements. */
+    /** Spreads consecutive values over the rows whose bit is set in {@code validity}, and stores NaN in the others. The target needs 16 spare elements. */
     static void expandFloats(
             byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
         if (!VECTORIZED) {
             expandFloatsScalar(source, offset, validity, target, targetOffset, rowCount);
-            return;
+        } else if (INTS.length() == Byte.SIZE) {
+            expandFloatsByTable(source, offset, validity, target, targetOffset, rowCount);
+        } else {
+            expandFloatsByMask(source, offset, validity, target, targetOffset, rowCount);
         }
+    }
+
+    private static void expandFloatsByTable(
+            byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
+        IntVector nulls = IntVector.broadcast(INTS, NULL_INT);
         for (int row = 0, position = offset; row < rowCount; row += Byte.SIZE) {
             int bits = (int) (validity[row >>> 6] >>> row) & 0xFF;
-            IntVector indexes = IntVector.fromArray(IntVector.SPECIES_256, VALUE_INDEXES, bits * Byte.SIZE);
-            indexes.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_256, source, position)
-                            .reinterpretAsInts())
-                    .blend(NULL_INT, indexes.lt(0))
+            IntVector indexes = IntVector.fromArray(INTS, VALUE_INDEXES, bits * Byte.SIZE);
+            indexes.selectFrom(ByteVector.fromArray(BYTES, source, position).reinterpretAsInts())
+                    .blend(nulls, indexes.lt(0))
                     .reinterpretAsFloats()
                     .intoArray(target, targetOffset + row);
             position += Integer.bitCount(bits) * Float.BYTES;
+        }
+    }
+
+    private static void expandFloatsByMask(
+            byte[] source, int offset, long[] validity, float[] target, int targetOffset, int rowCount) {
+        IntVector nulls = IntVector.broadcast(INTS, NULL_INT);
+        for (int row = 0, position = offset; row < rowCount; row += INTS.length()) {
+            long bits = validity[row >>> 6] >>> row & (1L << INTS.length()) - 1;
+            VectorMask<Integer> valid = VectorMask.fromLong(INTS, bits);
+            IntVector values = ByteVector.fromArray(BYTES, source, position).reinterpretAsInts();
+            nulls.blend(values.expand(valid), valid).reinterpretAsFloats().intoArray(target, targetOffset + row);
+            position += Long.bitCount(bits) * Float.BYTES;
         }
     }
 
