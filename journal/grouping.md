@@ -1,5 +1,7 @@
 # Assigning rows to groups
 
+Later changes to the kernels are in [aggregation-speed.md](aggregation-speed.md).
+
 ## Problem
 In the first version, `GROUP BY band` with COUNT and AVG cost 11.6 ns per row, of which the exact sum was less than 2. Every scalar pass
 over the rows costs 0.3 to 1.3 ns, and there were eight: translate the code, hash, probe, and one update for each count and limb. The

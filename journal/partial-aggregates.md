@@ -1,5 +1,7 @@
 # Exact partial aggregates
 
+Later changes to the kernels are in [aggregation-speed.md](aggregation-speed.md).
+
 ## Problem
 A scan attaches to a convoy at any chunk, chunks are retried, and threads fold slices in any order. A floating-point sum that
 depends on order would differ between two runs of one query, and a HAVING or ORDER BY on it would return different rows. Yet

@@ -1,5 +1,7 @@
 # Exact percentiles
 
+Later changes to the kernels are in [aggregation-speed.md](aggregation-speed.md).
+
 ## Problem
 An exact percentile has no state of fixed size. The groups range from 8 values (an object in one band) to the whole catalog.
 

@@ -1,5 +1,7 @@
 # Window functions
 
+Later changes to the kernels are in [aggregation-speed.md](aggregation-speed.md).
+
 ## Problem
 Light-curve windows have millions of partitions of about 50 rows, which are adjacent but not in time order. With the general radix sort,
 LAG by object cost 32 ns per row, eight times a per-object standard deviation. At the other extreme, one partition can be the whole catalog.

@@ -12,7 +12,6 @@ import org.skyshard.executor.operator.Selection;
 
 /** A {@link GroupTable} for input that repeats its keys, with a {@link DenseGroupCache} when the keys allow one. */
 public final class CachedGroupTable {
-
     /** The cost of creating a cache, beyond that for each group, in rows that it would have to serve. */
     private static final int CACHE_CREATION_ROW_COUNT = 1024;
 
