@@ -23,7 +23,16 @@ final class Sandbox {
     private static final Pattern PORTS = Pattern.compile(":(\\d+)\\s+\\S+:(\\d+|\\*)\\s");
     private static final String RULE_PRIORITY = "10";
 
-    private record Socket(String localPort, String peerPort) {}
+    /** A connection is selected by both ports, because another process may use its local port for another server. */
+    private record Socket(String localPort, String peerPort) {
+        String selectIncoming() {
+            return (peerPort.equals("*") ? "" : "sport " + peerPort + " ") + "dport " + localPort;
+        }
+
+        String selectOutgoing() {
+            return "sport " + localPort + " dport " + peerPort;
+        }
+    }
 
     /** Lists selectors of {@code ip rule}, such as {@code dport 2181}. */
     private interface SelectorSource {
@@ -98,9 +107,8 @@ final class Sandbox {
         dropPackets(
                 duration,
                 () -> listSockets(node, bothDirections ? "-a" : "-l").stream()
-                        .map(Socket::localPort)
-                        .filter(port -> !port.equals(httpPort))
-                        .map(port -> "dport " + port)
+                        .filter(socket -> !socket.localPort().equals(httpPort))
+                        .map(Socket::selectIncoming)
                         .toList());
     }
 
@@ -114,7 +122,7 @@ final class Sandbox {
                 duration,
                 () -> listSockets(node, "-a").stream()
                         .filter(socket -> serverPorts.contains(socket.peerPort()))
-                        .flatMap(socket -> Stream.of("dport " + socket.localPort(), "sport " + socket.localPort()))
+                        .flatMap(socket -> Stream.of(socket.selectIncoming(), socket.selectOutgoing()))
                         .toList());
     }
 
