@@ -143,9 +143,38 @@ class CheckerTest {
 
     @Test
     void findsJobThatRunsAfterItsAbort() {
+        events.removeIf(event -> event.request().jobId().equals("job"));
         addJobEvent(5, Request.Operation.ABORT, Reply.SUCCESS);
+        addJobEvent(101, Request.Operation.STATUS, Reply.createJob("job", "ABORTED"));
+        assertThat(JobChecker.findViolations(createRecord())).isEmpty();
         addJobEvent(6, Request.Operation.STATUS, Reply.createJob("job", "EXECUTING"));
+        assertThat(JobChecker.findViolations(createRecord()))
+                .extracting(Violation::rule)
+                .containsExactly(Violation.Rule.INVALID_PHASE);
+    }
+
+    @Test
+    void findsJobThatCompletesDespiteItsAbort() {
+        addJobEvent(5, Request.Operation.ABORT, Reply.SUCCESS);
         assertRules(Violation.Rule.INVALID_PHASE);
+    }
+
+    @Test
+    void excusesAConflictOnlyAfterAnInterruptedLoad() {
+        addEvent(16, 17, Request.Operation.LOAD, 1, Reply.createError("CONFLICT", ""));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
+        setFault(Fault.Kind.KILL, "coordinator-0");
+        addEvent(4, 6, Request.Operation.LOAD, 1, Reply.createError(Reply.NO_CONNECTION, ""));
+        assertRules();
+    }
+
+    @Test
+    void requiresAnswersFromANamedReleaseWithoutAQuorum() {
+        setFault(Fault.Kind.QUORUM_LOSS, "metadata-0");
+        addQuery(6, 7, Reply.createError("UNAVAILABLE", ""));
+        assertRules();
+        addEvent(6, 7, Request.Operation.QUERY, 0, Reply.createError("UNAVAILABLE", ""));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
     }
 
     @Test

@@ -81,8 +81,7 @@ final class ErrorChecker {
                             .anyMatch(Fault::causesOutage);
         }
         if (RELEASE_OPERATIONS.contains(request.operation())) {
-            // A repeated load can conflict with the one that the cluster has resumed.
-            return code.equals("CONFLICT")
+            return (code.equals("CONFLICT") && repeatsInterruptedLoad(event))
                     || (!code.equals("INTERNAL")
                             && !code.equals("INVALID_INPUT")
                             && !record.listFaults(event.startMicros(), event.endMicros(), RECOVERY_MICROS)
@@ -101,7 +100,8 @@ final class ErrorChecker {
 
     private static boolean excusesError(Fault fault, Request request, String code) {
         if (fault.causesOutage()) {
-            return true;
+            // A query that names its release needs no quorum.
+            return fault.kind() != Fault.Kind.QUORUM_LOSS || request.generation() < 0;
         }
         if (blocksRequest(fault, request)) {
             return !code.equals(Reply.TIMEOUT)
@@ -113,6 +113,16 @@ final class ErrorChecker {
                                 || (fault.requiresRerouting()
                                         && fault.nodeIds().contains("coordinator-" + request.coordinatorIndex())))
                 : code.equals("UNAVAILABLE") && fault.affectsRole(NodeRole.METADATA);
+    }
+
+    /** Such a load can conflict with the one that the cluster has resumed. */
+    private boolean repeatsInterruptedLoad(Event event) {
+        return event.getOperation() == Request.Operation.LOAD
+                && record.listEvents(Request.Operation.LOAD).stream()
+                        .anyMatch(load ->
+                                load.request().generation() == event.request().generation()
+                                        && load.endMicros() <= event.startMicros()
+                                        && !load.reply().errorCode().equals("CONFLICT"));
     }
 
     private boolean namesDroppedRelease(Event event) {

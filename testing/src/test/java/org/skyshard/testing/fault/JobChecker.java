@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.skyshard.common.ErrorCode;
 
@@ -21,6 +22,7 @@ final class JobChecker {
                 String jobId = submission.reply().jobId();
                 List<Event> events = eventsByJob.getOrDefault(jobId, List.of());
                 checkPhases(events, violations);
+                checkAbort(events, violations);
                 checkAudit(
                         jobId,
                         events.stream()
@@ -36,14 +38,11 @@ final class JobChecker {
     private static void checkPhases(List<Event> events, List<Violation> violations) {
         boolean abortSent = events.stream().anyMatch(event -> event.getOperation() == Request.Operation.ABORT);
         Event firstFinal = null;
-        Event abort = null;
         for (Event event : events) {
             Reply reply = event.reply();
             if (reply.phase().isEmpty()) {
                 if (reply.errorCode().equals(ErrorCode.NOT_FOUND.name())) {
                     violations.add(new Violation(Violation.Rule.LOST_JOB, event.toString()));
-                } else if (event.getOperation() == Request.Operation.ABORT && !reply.hasError()) {
-                    abort = event;
                 }
             } else if (firstFinal != null) {
                 if (!firstFinal.reply().phase().equals(reply.phase())
@@ -55,10 +54,22 @@ final class JobChecker {
                 if (reply.phase().equals("ABORTED") && !abortSent) {
                     violations.add(new Violation(Violation.Rule.INVALID_PHASE, "no abort was sent: " + event));
                 }
-            } else if (abort != null && event.startMicros() > abort.endMicros()) {
-                violations.add(new Violation(Violation.Rule.INVALID_PHASE, event + " after " + abort));
             }
         }
+    }
+
+    /** After an acknowledged abort the phase is ABORTED, and no other final phase is seen at any time. */
+    private static void checkAbort(List<Event> events, List<Violation> violations) {
+        events.stream()
+                .filter(event -> event.getOperation() == Request.Operation.ABORT
+                        && !event.reply().hasError())
+                .forEach(abort -> events.stream()
+                        .filter(event ->
+                                !Set.of("", "ABORTED").contains(event.reply().phase())
+                                        && (event.reply().hasFinalPhase() || event.startMicros() > abort.endMicros()))
+                        .findFirst()
+                        .ifPresent(event -> violations.add(
+                                new Violation(Violation.Rule.INVALID_PHASE, event + " despite " + abort))));
     }
 
     private static void checkAudit(String jobId, List<Event> events, List<Violation> violations) {

@@ -9,6 +9,9 @@ import java.util.List;
  * @param answers the reference answer for each data variant
  */
 record Query(Query.Kind kind, String sql, List<Answer> answers) {
+    /** The table that a query uploads if its SQL names {@code TAP_UPLOAD}. */
+    static final String UPLOAD_TABLE = "targets";
+
     enum Kind {
         SCAN,
         ID_LOOKUP,
@@ -18,6 +21,10 @@ record Query(Query.Kind kind, String sql, List<Answer> answers) {
     /** An empty {@code release} selects the current release. */
     String formatSql(String release) {
         return sql.replace("@", release.isEmpty() ? "" : release + ".");
+    }
+
+    boolean hasUpload() {
+        return sql.contains("TAP_UPLOAD.");
     }
 
     /** Whether the SQL fixes the row order: every final ORDER BY of the workload is a total order. */

@@ -1,5 +1,7 @@
 package org.skyshard.testing.fault;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates the workload's queries, all with exact results, and has DuckDB answer them on each variant's export. */
@@ -39,11 +42,17 @@ final class QueryPool {
             "SELECT v.band, COUNT(*), SUM(d.detector) FROM @detection AS d JOIN @visit AS v ON d.visit_id = v.visit_id WHERE d.detector > # GROUP BY v.band",
             "SELECT a.object_class, COUNT(*), SUM(b.object_id) FROM @object AS a JOIN @object AS b ON a.tract = b.tract WHERE a.ra > # GROUP BY a.object_class",
             "SELECT COUNT(*), SUM(detection_id) FROM @detection WHERE detector > (SELECT MAX(detector) - # FROM @detection)",
-            "SELECT COUNT(*), SUM(a.object_id) FROM @object AS a JOIN @object AS b ON DISTANCE(POINT(a.ra, a.dec), POINT(b.ra, b.dec)) < 0.001# AND a.dec BETWEEN b.dec - 0.01 AND b.dec + 0.01");
+            "SELECT COUNT(*), SUM(a.object_id) FROM @object AS a JOIN @object AS b ON DISTANCE(POINT(a.ra, a.dec), POINT(b.ra, b.dec)) < 0.001# AND a.dec BETWEEN b.dec - 0.01 AND b.dec + 0.01",
+            "SELECT detection_id, object_id, visit_id, detector, band, mjd, x, y, psf_flux FROM @detection WHERE detector <> #",
+            "SELECT u.target, o.tract, o.r_psf_flux FROM TAP_UPLOAD.targets AS u JOIN @object AS o ON o.object_id = u.object_id WHERE o.ra > #",
+            "SELECT u.target, COUNT(o.object_id), SUM(o.object_id) FROM TAP_UPLOAD.targets AS u LEFT JOIN @object AS o ON DISTANCE(POINT(u.ra, u.dec), POINT(o.ra, o.dec)) < 0.# AND o.dec BETWEEN u.dec - 1 AND u.dec + 1 GROUP BY u.target",
+            "SELECT d.object_id, COUNT(*), MAX(d.mjd) FROM @detection AS d JOIN (SELECT object_id FROM @object ORDER BY dec, object_id LIMIT #) AS t ON d.object_id = t.object_id GROUP BY d.object_id");
 
     private QueryPool() {}
 
-    static List<Query> createQueries(List<Path> exportDirectories, Random random) throws SQLException {
+    /** Also writes {@code uploadFile}, with objects of every variant and enough rows to be routed by chunk. */
+    static List<Query> createQueries(List<Path> exportDirectories, Path uploadFile, Random random)
+            throws IOException, SQLException {
         List<Query> queries = new ArrayList<>();
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
@@ -65,6 +74,15 @@ final class QueryPool {
                         "SELECT object_id, ra, dec FROM v" + variant + ".object ORDER BY hash(object_id) LIMIT 1000",
                         objects::add);
             }
+            Files.write(
+                    uploadFile,
+                    Stream.concat(
+                                    Stream.of("target,object_id,ra,dec"),
+                                    IntStream.range(0, objects.size())
+                                            .mapToObj(index -> index + "," + String.join(",", objects.get(index))))
+                            .toList());
+            statement.execute("CREATE SCHEMA TAP_UPLOAD");
+            statement.execute("CREATE TABLE TAP_UPLOAD.%s AS FROM '%s'".formatted(Query.UPLOAD_TABLE, uploadFile));
             for (Query query : generateQueries(objects, random)) {
                 List<Answer> answers = new ArrayList<>();
                 for (int variant = 0; variant < exportDirectories.size(); variant++) {

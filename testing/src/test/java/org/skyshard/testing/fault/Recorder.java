@@ -58,10 +58,11 @@ final class Recorder {
             throws Exception {
         Generations generations = new Generations("fault" + Instant.now().getEpochSecond());
         List<Path> exportDirectories = exportVariants(urls.getFirst(), settings, generations, directory);
-        List<Query> queries = QueryPool.createQueries(exportDirectories, new Random(settings.seed));
+        Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
+        List<Query> queries = QueryPool.createQueries(exportDirectories, uploadFile, new Random(settings.seed));
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
         try (RecordingClient client =
-                new RecordingClient(urls, queries, generations, directory.resolve(RunRecord.EVENT_FILE))) {
+                new RecordingClient(urls, queries, generations, uploadFile, directory.resolve(RunRecord.EVENT_FILE))) {
             ReleaseCycler cycler = new ReleaseCycler(client, generations, settings, exportDirectories);
             if (!cycler.replaceRelease()) {
                 throw new IllegalStateException(

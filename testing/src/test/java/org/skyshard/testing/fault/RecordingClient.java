@@ -32,17 +32,19 @@ final class RecordingClient implements AutoCloseable {
     private final List<TapClient> clients;
     private final List<Query> queries;
     private final Generations generations;
+    private final Path uploadFile;
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
     private final Instant startTime = Instant.now();
     private final long startNanos = System.nanoTime();
 
-    RecordingClient(List<String> urls, List<Query> queries, Generations generations, Path eventFile)
+    RecordingClient(List<String> urls, List<Query> queries, Generations generations, Path uploadFile, Path eventFile)
             throws IOException {
         this.clients = urls.stream().map(TapClient::new).toList();
         this.queries = queries;
         this.generations = generations;
+        this.uploadFile = uploadFile;
         this.writer = Files.newBufferedWriter(eventFile);
     }
 
@@ -103,6 +105,9 @@ final class RecordingClient implements AutoCloseable {
         Query query = queries.get(request.queryIndex());
         TapQuery tapQuery = new TapQuery(
                 query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())), "csv");
+        if (query.hasUpload()) {
+            tapQuery = tapQuery.withUpload(Query.UPLOAD_TABLE, uploadFile);
+        }
         return switch (request.operation()) {
             case QUERY -> readAnswer(query, client.executeQuery(tapQuery));
             case SUBMIT -> Reply.createJob(client.submitJob(tapQuery), "");
