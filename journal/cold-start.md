@@ -69,6 +69,19 @@ compilation: the per-batch and network code does not get hot in it. It costs mor
 It is therefore off below 4 cores, waits until the worker has or receives a release (an empty worker stays small and idle), and
 stops once real scans have read 256 MB.
 
+On a quiet machine with 32 cores (Zen 3) and 505 million detections, four runs beside 500 lookups per second began 12 s after a start:
+
+| | seconds | processor seconds | p99 of ID lookups, ms |
+| --- | --- | --- | --- |
+| before this work, an earlier executor, no pause after the start | 17.8, 12.0 | 456, 313 | |
+| default, twice | 10.1, 6.9, 6.3, 5.9; 10.1, 6.4, 5.8, 6.0 | 273 to 167; 258 to 167 | 118, 83, 51, 37; 164, 54, 55, 33 |
+| ZGC | 12.7, 9.5, 7.0, 6.8 | 291 to 179 | 402, 528, 59, 85 |
+| compact object headers | 11.0, 7.4, 6.5, 6.1 | 282 to 167 | 151, 70, 73, 43 |
+| a young generation of 1 GB | 9.3, 6.6, 6.3, 6.4 | 245 to 170 | 198, 31, 52, 44 |
+
+The first run's excess over the second fell from 5.8 s and 143 processor seconds to 3.5 s and 86. The executor changed in between, and the
+warm-up was not measured alone there. These runs precede the pre-touch of [heap-sizing.md](heap-sizing.md).
+
 ## Not solved
 - The coordinator's first run costs 4 times the normal, and only its planner is warmed.
 - Threads that run profiled code together contend for its counters. A first load took 135 processor seconds on 24 threads

@@ -23,7 +23,8 @@ an idle period spent 13 s in collections instead of 4 s.
 Each figure excludes 26 MB of the JDK's mapped files. With 11 cores it is 270 MB, and a new worker has 115 to 160 MB. One collection
 is not enough because each of its threads compacts into its own region. The pauses were 50 to 230 ms on the loaded machine.
 
-Idleness is judged by allocation, since processor time cannot tell ten lookups per second from heartbeats. The timeout was 30 s at first,
+Idleness is judged by allocation, since processor time cannot tell ten lookups per second from heartbeats. The first
+limit, 2 MB in any 5 s, was never met with 3,072 chunks, whose periodic check allocates 4 MB; it is now 1 MB/s over the whole timeout. The timeout was 30 s at first,
 and became 2 minutes so that a user's pause between queries does not cost the heap. The file cache expires at the same time, so the collection
 also unmaps the release. The heap no longer shrinks at any other time.
 

@@ -16,8 +16,8 @@ import org.skyshard.cluster.Settings;
 final class IdleHeapReleaser implements AutoCloseable {
     private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-    /** Heartbeats allocate less than this in an interval, and a few lookups per second allocate more. */
-    private static final long MAX_IDLE_ALLOCATED_BYTES = 2 << 20;
+    /** An average over the timeout, because the passes that check replicas allocate megabytes at once. */
+    private static final long MAX_IDLE_BYTES_PER_SECOND = 1 << 20;
 
     private static final String MIN_FREE_OPTION = "MinHeapFreeRatio";
     private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
@@ -26,12 +26,15 @@ final class IdleHeapReleaser implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("idle-heap").factory());
     private final Duration idleTimeout;
-    private long allocatedBytes;
+    /** The total allocation at the start of {@link #idleDuration}. */
+    private long startBytes;
+
     private Duration idleDuration = Duration.ZERO;
 
     IdleHeapReleaser(Settings settings) {
         idleTimeout = settings.getDuration("memory.idle_timeout", DEFAULT_IDLE_TIMEOUT);
-        var _ = timer.scheduleWithFixedDelay(this::checkActivity, 0, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                this::checkActivity, CHECK_INTERVAL.toMillis(), CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Pauses the process for a full collection, and uncommits the free regions. Thread-safe. */
@@ -49,18 +52,24 @@ final class IdleHeapReleaser implements AutoCloseable {
     }
 
     private void checkActivity() {
-        long previousBytes = allocatedBytes;
-        allocatedBytes = threads.getTotalThreadAllocatedBytes();
-        if (allocatedBytes - previousBytes > MAX_IDLE_ALLOCATED_BYTES) {
-            idleDuration = Duration.ZERO;
-            return;
-        }
-        idleDuration = idleDuration.plus(CHECK_INTERVAL);
-        // It repeats, since a file stays mapped until the first collection after its cache entry has expired.
-        if (idleDuration.compareTo(idleTimeout) >= 0) {
-            idleDuration = Duration.ZERO;
+        if (hasIdleTimeoutElapsed(threads.getTotalThreadAllocatedBytes())) {
             releaseHeap();
         }
+    }
+
+    /**
+     * Advances the time by one check interval. An idle node's timeout elapses repeatedly, since a file stays mapped until
+     * the first collection after its cache entry has expired.
+     */
+    boolean hasIdleTimeoutElapsed(long allocatedBytes) {
+        boolean isBusy = allocatedBytes - startBytes > MAX_IDLE_BYTES_PER_SECOND * idleTimeout.toSeconds();
+        idleDuration = idleDuration.plus(CHECK_INTERVAL);
+        if (!isBusy && idleDuration.compareTo(idleTimeout) < 0) {
+            return false;
+        }
+        startBytes = allocatedBytes;
+        idleDuration = Duration.ZERO;
+        return !isBusy;
     }
 
     @Override

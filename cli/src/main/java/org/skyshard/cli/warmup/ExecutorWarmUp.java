@@ -46,7 +46,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
         this.onCompletion = onCompletion;
     }
 
-    /** {@code onCompletion} runs after a warm-up during which the worker read no release data. */
+    /** {@code onCompletion} runs after a warm-up during which the worker neither read nor loaded release data. */
     public static ExecutorWarmUp startWarmUp(NodeRuntime runtime, Runnable onCompletion) {
         ExecutorWarmUp warmUp = new ExecutorWarmUp(runtime, onCompletion);
         NodeConfiguration configuration = runtime.getConfiguration();
@@ -73,7 +73,9 @@ public final class ExecutorWarmUp implements AutoCloseable {
         } catch (IOException | RuntimeException failure) {
             LOG.warn("the warm-up failed, so the first scans will be slower", failure);
         }
-        if (getCounter("scan_bytes_read") + getCounter("lookup_bytes_read") + getCounter("ingest_units_run") == 0) {
+        if (!closed
+                && getCounter("scan_bytes_read") + getCounter("lookup_bytes_read") + getCounter("ingest_units_run")
+                        == 0) {
             onCompletion.run();
         }
     }

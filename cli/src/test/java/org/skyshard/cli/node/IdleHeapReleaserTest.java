@@ -4,10 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.Settings;
 
 class IdleHeapReleaserTest {
+    @Test
+    void ignoresPeriodicMaintenanceButNotQueries() {
+        IdleHeapReleaser releaser = new IdleHeapReleaser(new Settings(Map.of()));
+        releaser.close();
+        // The timeout is 24 checks. Maintenance allocates 10 MB at every sixth, and a scan 1 GB at check 60.
+        IntStream releaseChecks = IntStream.rangeClosed(1, 100)
+                .filter(check ->
+                        releaser.hasIdleTimeoutElapsed(check / 6 * (10L << 20) + (check >= 60 ? 1L << 30 : 0)));
+        assertThat(releaseChecks).containsExactly(24, 48, 84);
+    }
+
     @Test
     void shrinksTheHeapAndRestoresTheOptions() {
         HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
