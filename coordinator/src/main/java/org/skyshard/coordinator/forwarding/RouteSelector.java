@@ -26,11 +26,15 @@ final class RouteSelector {
     /** With the intervals before and after it, this keeps the first lookup after a partition under 2 s. */
     static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
 
+    /** For this long after a partition the timeout is halved, because a flapping link restarts it again and again. */
+    private static final Duration FLAPPING_PERIOD = Duration.ofSeconds(10);
+
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(600);
     private static final int SAMPLED_WORKER_COUNT = 4;
 
     private final NodeRuntime runtime;
     private final NodeHealth health;
+    private long cutOffNanos = System.nanoTime() - FLAPPING_PERIOD.toNanos();
 
     RouteSelector(NodeRuntime runtime, NodeHealth health) {
         this.runtime = runtime;
@@ -47,6 +51,20 @@ final class RouteSelector {
     }
 
     Route selectRoute() {
+        Route route = findRoute();
+        if (!(route instanceof Route.Local)) {
+            cutOffNanos = System.nanoTime();
+        }
+        return route;
+    }
+
+    private Duration getSilenceTimeout() {
+        return System.nanoTime() - cutOffNanos < FLAPPING_PERIOD.toNanos()
+                ? SILENCE_TIMEOUT.dividedBy(2)
+                : SILENCE_TIMEOUT;
+    }
+
+    private Route findRoute() {
         List<NodeInfo> peers = shuffleNodes(runtime.getMembership().getCoordinators());
         peers.removeIf(node -> node.id().equals(runtime.getLocalNode().id()));
         if (peers.isEmpty()
@@ -58,18 +76,18 @@ final class RouteSelector {
                         peers,
                         Iterables.limit(shuffleNodes(runtime.getMembership().getWorkers()), SAMPLED_WORKER_COUNT))
                 .forEach(node -> health.requestProbe(node.id()));
-        Set<String> silentIds = health.listSilentNodes(SILENCE_TIMEOUT);
+        Set<String> silentIds = health.listSilentNodes(getSilenceTimeout());
         List<NodeInfo> answeringPeers =
                 peers.stream().filter(peer -> !silentIds.contains(peer.id())).toList();
         // A peer's probe starts later than the first worker's, and asking a silent peer would delay the redirection.
-        Set<String> slowIds = health.listSilentNodes(SILENCE_TIMEOUT.dividedBy(2));
+        Set<String> slowIds = health.listSilentNodes(getSilenceTimeout().dividedBy(2));
         for (NodeInfo peer : answeringPeers) {
             // Checked again afterwards, because the workers may only have been slow.
             if (!slowIds.contains(peer.id()) && lacksConnectivity() && isPeerConnected(peer) && lacksConnectivity()) {
                 return new Route.Forward(peer);
             }
         }
-        return answeringPeers.isEmpty() && lacksConnectivity() && !health.hasRecentAnswer(SILENCE_TIMEOUT)
+        return answeringPeers.isEmpty() && lacksConnectivity() && !health.hasRecentAnswer(getSilenceTimeout())
                 ? new Route.Redirect(peers.getFirst())
                 : Route.LOCAL;
     }
@@ -79,12 +97,12 @@ final class RouteSelector {
     }
 
     private boolean isReleaseUnknown() {
-        return runtime.getReleaseCatalog().isPinningBlocked(SILENCE_TIMEOUT);
+        return runtime.getReleaseCatalog().isPinningBlocked(getSilenceTimeout());
     }
 
     /** Returns nothing if only one of several workers is silent, because other replicas then serve its chunks. */
     private List<String> sampleSilentWorkers() {
-        Set<String> silentIds = health.listSilentNodes(SILENCE_TIMEOUT);
+        Set<String> silentIds = health.listSilentNodes(getSilenceTimeout());
         List<NodeInfo> workers = runtime.getMembership().getWorkers();
         List<String> sample = shuffleNodes(workers).stream()
                 .map(NodeInfo::id)
