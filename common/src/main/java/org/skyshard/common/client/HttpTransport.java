@@ -90,7 +90,9 @@ final class HttpTransport implements AutoCloseable {
                 .setMaxConnPerRoute(Integer.MAX_VALUE)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
                         .setConnectTimeout(CONNECT_TIMEOUT)
-                        // The check takes a millisecond, and no coordinator restarts faster than this.
+                        // The check below can miss a closed connection: it times out without reading if its thread is
+                        // preempted for a millisecond. No coordinator restarts faster than this timeout.
+                        .setIdleTimeout(Timeout.ofSeconds(2))
                         .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
                         .build())
                 .build());
