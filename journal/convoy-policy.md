@@ -53,4 +53,4 @@ compiles the code once, and its collector has all cores. A local cluster keeps t
   takes 0.13 s alone has a slowdown above 100. Making lone scans faster raised join p95 from 43 to 72 at the same convoy time. With
   equal shares, slowdown is 80 times a scan's shared cost over its cost alone, and that ratio is about one half, so cost tiers
   could at best approach 40, while reading every column once for each tier. We kept the single read.
-- **Cold JVMs.** The first 80 scans take 15 s instead of 9 s. A warm-up at start was not built.
+- **Cold JVMs.** The first 80 scans take 15 s instead of 9 s. See [cold-start.md](cold-start.md) for what was done later.

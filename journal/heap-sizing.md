@@ -49,6 +49,6 @@ remove the first run's too, but an idle worker would keep all its memory, so it 
 | a young generation of 256 MB | 113 safepoints and 6.9 s in them, against 31 and 3.5 s. |
 
 ## `--memory`
-It was the maximum heap, so `--memory 2g` needed a container of about 2.5 GB. The heap is now 7/8 of it less 256 MB. With 2g, the peak
+It was the maximum heap, so a process could exceed it by all its native memory. The heap is now 7/8 of it less 256 MB. With 2g, the peak
 resident memory without mapped files was 1,339 MB on 8 cores and 1,961 MB on 32, sampled five times a second over 240 scans. The limit on
 direct buffers still equals the heap, because reaching it fails requests; their measured peak was 163 MB.
