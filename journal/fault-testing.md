@@ -36,6 +36,8 @@ Left as it is: the files of an attempt that did not commit stay until their job 
 - The first repair rule covered every result file, and reported 6 violations in four runs. The four that were traced were
   files of an aborted job or of an attempt that was superseded. The rule now covers the last epoch of each job that a client
   saw complete, and no longer accepts that such a file vanishes everywhere. A second reader checked this change.
+- A partition rule that named only the destination port could also hit another process with the same local port. One lookup
+  that the coordinator answered in 1 ms reached its client after 5 s. Rules now name both ports. A second reader checked this.
 
 ## Can the checker fail?
 With the disjointness check removed from `ChunkLedger`, a run of 7 faults gave 51 wrong answers in 1,416. Those inspected

@@ -25,6 +25,17 @@ with the parameters in the URL, except for uploads and long queries.
 In a run of 16 partitions, 8 of them between a coordinator and all workers and 2 from all nodes, no query failed. The
 worst 10 s of lookups, including those sent to the partitioned coordinator, had a p99 of 1.26 s.
 
+Longer and more frequent partitions then found three more waits. Each row compares the worst 10 s of one seed.
+
+| cause | change | before | after |
+| --- | --- | --- | --- |
+| A forwarded lookup waited for a peer that had fallen silent but stayed registered. | The wait probes the peer, and the query is routed again. | 27.4 s | 18.8 s |
+| Just after a publish, lookups waited in `computeIfAbsent` for a thread that fetched the manifest. They could not be interrupted, and started no probe. Review had noticed this and judged it too rare. | An interruptible lock; any waiting query starts a probe. | 18.8 s; 8.3 s with another seed | 1.9 s; 1.3 s |
+| The test's partition lets each new connection work for a moment, which restarted the silence timeout. | The timeout is halved for 10 s after a partition. | 2.3 s | 0.8 s |
+
+Keeping the route for a while after the partition ends would also cover the third. It was rejected, because a client would
+be redirected to a peer that may have just been partitioned itself, and a request is redirected only once.
+
 ## Reconnecting to the quorum
 One fault run had a p99 of 2.3 s: a member was partitioned 0.7 s after a lost quorum had returned, and a coordinator tried
 it twice. ZooKeeper's client tries members in turn, and waits 2 s for each silent one. Clients now ask all members at once.

@@ -4,7 +4,9 @@ import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -59,6 +61,9 @@ final class FakeBackend implements TapBackend, QueryService {
                             List.of())));
 
     final Map<String, QueryResult> results = new ConcurrentHashMap<>();
+    /** Answers the next queries, whatever their text. */
+    final Queue<QueryResult> queuedResults = new ConcurrentLinkedQueue<>();
+
     final AtomicInteger blockedCount = new AtomicInteger();
     final CountDownLatch unblockLatch = new CountDownLatch(1);
     volatile QueryRequest lastRequest;
@@ -73,6 +78,10 @@ final class FakeBackend implements TapBackend, QueryService {
     @Override
     public QueryResult executeQuery(QueryRequest request) {
         lastRequest = request;
+        QueryResult queued = queuedResults.poll();
+        if (queued != null) {
+            return queued;
+        }
         if (request.sql().equals("block")) {
             blockedCount.incrementAndGet();
             try {

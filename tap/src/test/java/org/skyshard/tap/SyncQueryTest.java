@@ -104,6 +104,16 @@ class SyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void executesAQueryAgainWhoseResultIsLostBeforeTheResponse() {
+        backend.queuedResults.add(new FakeResult(backend.results.get("one").getColumns(), List.of(), true, true));
+        try (TapResult result = client.executeQuery(new TapQuery("one", "csv"))) {
+            assertThat(result.overflow()).isFalse();
+            assertThat(result.readCsvRows()).containsExactly(List.of("9007199254740993"));
+        }
+        assertThat(backend.queuedResults).isEmpty();
+    }
+
+    @Test
     void makesTruncationDetectableWithoutKeepAlive() throws Exception {
         addFailingResult(100_000);
         assertThat(readResponse("GET /tap/sync?QUERY=failing HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))

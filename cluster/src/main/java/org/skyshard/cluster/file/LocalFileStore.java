@@ -64,16 +64,20 @@ public final class LocalFileStore implements FileStore {
         Files.deleteIfExists(path);
     }
 
+    /** Java has no exception type for ENOSPC and EDQUOT. */
+    public static boolean isDiskFull(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return failure instanceof IOException
+                && (message.contains("No space left") || message.contains("quota exceeded"));
+    }
+
     /** Classifies an I/O error on the file {@code name}. */
     static SkyshardException convertFailure(String name, IOException failure) {
         if (failure instanceof NoSuchFileException) {
             return new SkyshardException(ErrorCode.CORRUPT_DATA, "file " + name + " is missing", failure);
         }
-        // Java has no exception type for ENOSPC and EDQUOT.
-        String message = String.valueOf(failure.getMessage());
-        boolean diskFull = message.contains("No space left") || message.contains("quota exceeded");
         return new SkyshardException(
-                diskFull ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.UNAVAILABLE,
+                isDiskFull(failure) ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.UNAVAILABLE,
                 "I/O error on file " + name + ": " + failure,
                 failure);
     }

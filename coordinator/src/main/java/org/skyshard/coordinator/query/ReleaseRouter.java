@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -92,6 +93,13 @@ final class ReleaseRouter implements ChunkRouter {
                 .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, range -> locateKeys(table, range)))
                 .flatMap(Collection::stream)
                 .forEach(located -> {
+                    if (located.getKeysCount() != located.getRowsCount()) {
+                        throw new SkyshardException(
+                                ErrorCode.UNAVAILABLE,
+                                "the ID index returned " + located.getKeysCount() + " keys for "
+                                        + located.getRowsCount() + " rows of chunk " + located.getChunk()
+                                        + "; a worker runs an older version");
+                    }
                     for (int index = 0; index < located.getKeysCount(); index++) {
                         for (int row = lastRows.get(located.getKeys(index)); row >= 0; row = previousRows[row]) {
                             routes.addRoute(row, located.getChunk());

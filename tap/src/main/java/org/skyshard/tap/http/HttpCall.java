@@ -42,6 +42,7 @@ public final class HttpCall {
     private Map<String, String> pathParameters = Map.of();
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
+    private volatile boolean bodyStarted;
 
     HttpCall(Request request, Response response, RequestSettings settings) {
         this.request = request;
@@ -116,6 +117,15 @@ public final class HttpCall {
         response.getHeaders().put(name, value);
     }
 
+    public void removeHeader(String name) {
+        response.getHeaders().remove(name);
+    }
+
+    /** Returns whether {@link #writeBody} has been called, with or without success. */
+    public boolean hasStartedBody() {
+        return bodyStarted;
+    }
+
     public void sendJson(Object value) throws IOException {
         sendBytes("application/json", ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(value)));
     }
@@ -179,6 +189,7 @@ public final class HttpCall {
 
     /** Sends part of the body. The response is complete only after a last write, or when the handler returns. */
     public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
+        bodyStarted = true;
         if (!last
                 && !response.isCommitted()
                 && supportsChunks()

@@ -18,6 +18,7 @@ import org.eclipse.jetty.server.FormFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -50,11 +51,22 @@ public final class RequestParameters {
             }
         } catch (RuntimeException e) {
             releaseParts();
+            checkDiskSpace(e);
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "cannot read the request's parameters: "
                             + Throwables.getRootCause(e).getMessage(),
                     e);
+        }
+    }
+
+    /** Fails with RESOURCE_EXHAUSTED if {@code failure}, of writing an upload to a temporary file, shows a full disk. */
+    public static void checkDiskSpace(Exception failure) {
+        if (LocalFileStore.isDiskFull(Throwables.getRootCause(failure))) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "this coordinator's disk has no space for the upload; repeat the request later or on another coordinator",
+                    failure);
         }
     }
 

@@ -2,6 +2,8 @@ package org.skyshard.tap.protocol;
 
 import java.io.IOException;
 import java.util.Map;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
@@ -15,6 +17,8 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
+    private static final int MAXIMUM_EXECUTION_COUNT = 3;
+
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -60,14 +64,25 @@ public final class SyncRoutes implements Routes {
                 query.sql(),
                 query.rowLimit(),
                 context.uploadReader().readUploads(call));
-        try (QueryResult result = ZeroLimitResult.applyLimit(
-                disconnectMonitor.runWhileConnected(
-                        call,
-                        () -> call.canRedirectToServer()
-                                ? queryService.executeOrRedirect(request)
-                                : queryService.executeQuery(request)),
-                query.rowLimit())) {
-            event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
+        for (int executionCount = 1; ; executionCount++) {
+            QueryResult source = disconnectMonitor.runWhileConnected(
+                    call,
+                    () -> call.canRedirectToServer()
+                            ? queryService.executeOrRedirect(request)
+                            : queryService.executeQuery(request));
+            try (QueryResult result = ZeroLimitResult.applyLimit(source, query.rowLimit())) {
+                event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
+                return;
+            } catch (SkyshardException failure) {
+                // The result was lost with its node. While the client has received nothing, a new execution can replace
+                // it.
+                if (!failure.getCode().isRetryable()
+                        || call.hasStartedBody()
+                        || executionCount == MAXIMUM_EXECUTION_COUNT) {
+                    throw failure;
+                }
+                call.removeHeader(TapHeaders.OVERFLOW);
+            }
         }
     }
 }

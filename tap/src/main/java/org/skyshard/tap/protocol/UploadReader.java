@@ -24,6 +24,7 @@ import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.RequestParameters;
 
 /** Reads the inline tables that a request's UPLOAD parameters name. It refuses every URL. */
 public final class UploadReader implements AutoCloseable {
@@ -129,7 +130,12 @@ public final class UploadReader implements AutoCloseable {
         if (part == null) {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
-        return readPart(name, part, remainingBytes);
+        try {
+            return readPart(name, part, remainingBytes);
+        } catch (IOException e) {
+            RequestParameters.checkDiskSpace(e);
+            throw e;
+        }
     }
 
     private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {
