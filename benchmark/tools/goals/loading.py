@@ -1,5 +1,6 @@
 """The rate of `skyshard release load` from Parquet."""
 
+import os
 import re
 import time
 
@@ -28,10 +29,11 @@ def measure_load(session: Session) -> None:
             for index in range(session.arguments.repetitions):
                 renamed = export / f"load{index}.yaml"
                 renamed.write_text(manifest.read_text().replace("source", f"load{index}", 1))
+                os.sync()
                 start = time.monotonic()
                 session.run_command("release", "load", renamed, "--url", session.url, "--replication=1")
                 rates.append(row_count / (time.monotonic() - start))
                 session.run_command("release", "drop", "--url", session.url, f"load{index}")
-            phases = re.findall(r"(\w+) took (.*)", (target / "logs" / "coordinator-0.log").read_text())
-    print("phases:", *(f"{name} {duration[:12]}" for name, duration in phases))
+            phases = re.findall(r"(\w+) took (\d+) ms", (target / "logs" / "coordinator-0.log").read_text())
+    print("milliseconds by phase:", *(f"{name} {millis}" for name, millis in phases))
     print(f"load of {row_count:,} detections, million rows/s:", *(f"{rate / 1e6:.1f}" for rate in rates), flush=True)

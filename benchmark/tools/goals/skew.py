@@ -6,7 +6,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from statistics import median
 from threading import Event, Thread
 
 from goals.session import Session
@@ -49,24 +48,29 @@ def time_pass(session: Session, index: int, warmup_count: int = 0) -> float:
                                  seed=session.arguments.seed + index)["scan_seconds"]
 
 
+def time_passes(session: Session) -> list[float]:
+    return [time_pass(session, index) for index in range(session.arguments.repetitions)]
+
+
 def measure_skew(session: Session) -> None:
-    """12 workers of 2 cores with a third of the objects: adaptive chunks, one worker at quarter speed, and a fixed grid"""
+    """12 workers of 2 cores with a third of the objects: a fixed grid, adaptive chunks, and one worker at quarter speed"""
     cores = sorted(os.sched_getaffinity(0))
-    indexes = range(session.arguments.repetitions)
-    seconds: dict[str, list[float]] = {"adaptive": [], "slow worker": []}
+    object_count = session.arguments.objects // 3
+    # At order 4, the largest of the 3,072 chunks has about 19 times the mean size. The adaptive cells of "small_chunks"
+    # are about as many, which separates the cost of skew from the cost of more chunks.
+    releases = {"small_chunks": [f"--chunk-size={max(100_000, object_count * 2)}"], "grid": ["--grid-order=4"], "default": []}
     with session.start_temporary_cluster(f"--workers={WORKER_COUNT}", f"--worker-cores={CORES_PER_WORKER}") as directory:
-        session.generate_release("adaptive", session.arguments.objects // 3, "--replication=2")
         pids = session.list_worker_pids(directory)
-        time_pass(session, -1, warmup_count=320)
-        for index, pid in enumerate(pids):
-            pin_process(pid, [cores[(CORES_PER_WORKER * index + offset) % len(cores)] for offset in range(CORES_PER_WORKER)])
-        for index in indexes:
-            seconds["adaptive"].append(time_pass(session, index))
-            with slow_process(pids[index % WORKER_COUNT]):
-                seconds["slow worker"].append(time_pass(session, index))
-        # At order 4, the largest of the 3,072 chunks has about 19 times the mean size.
-        session.generate_release("grid", session.arguments.objects // 3, "--replication=2", "--grid-order=4")
-        time_pass(session, -1)
-        seconds["fixed grid"] = [time_pass(session, index) for index in indexes]
-    for name, runs in seconds.items():
-        print(f"{name}, seconds:", *(f"{each:.2f}" for each in runs), f"({median(runs) / median(seconds['adaptive']) - 1:+.0%})")
+        for release_index, (name, options) in enumerate(releases.items()):
+            for pid in pids:
+                pin_process(pid, cores)
+            print(session.generate_release(name, object_count, "--replication=2", *options).splitlines()[0])
+            if release_index > 0:
+                session.run_command("release", "drop", "--url", session.url, list(releases)[release_index - 1])
+            time_pass(session, -1, warmup_count=0 if release_index else 400)
+            for index, pid in enumerate(pids):
+                pin_process(pid, [cores[(CORES_PER_WORKER * index + offset) % len(cores)] for offset in range(CORES_PER_WORKER)])
+            print(" seconds:", *(f"{seconds:.2f}" for seconds in time_passes(session)), flush=True)
+        # These passes come last, because chunks stay with the worker that took them over.
+        with slow_process(pids[0]):
+            print(" with a slow worker:", *(f"{seconds:.2f}" for seconds in time_passes(session)), flush=True)
