@@ -270,6 +270,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         }
 
         @Override
+        public boolean isDeleted() {
+            return lease.getSnapshot().findByHash(manifest.getHash()).isEmpty();
+        }
+
+        @Override
         public void close() {
             if (!closed.getAndSet(true)) {
                 lease.removePin(manifest.getHash());

@@ -11,6 +11,9 @@ public interface PinnedRelease extends AutoCloseable {
     /** Returns the newest known placement. Repair changes it, so call this again before a retry. */
     Placement getPlacement();
 
+    /** Returns whether the release was deleted despite this pin, because this coordinator's lease had expired. Does not block. */
+    boolean isDeleted();
+
     @Override
     void close();
 }

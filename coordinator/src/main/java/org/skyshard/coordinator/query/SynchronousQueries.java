@@ -9,11 +9,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -23,6 +26,14 @@ import org.slf4j.LoggerFactory;
 /** Runs queries that have no job: they write no metadata, and their results stay where they were produced. */
 public final class SynchronousQueries implements QueryService {
     private static final Logger LOG = LoggerFactory.getLogger(SynchronousQueries.class);
+
+    private static final class ReleaseDeletedException extends SkyshardException {
+        private static final long serialVersionUID = 1;
+
+        ReleaseDeletedException(String name) {
+            super(ErrorCode.NOT_FOUND, "release " + name + " was deleted while this coordinator had no lease");
+        }
+    }
 
     private final NodeRuntime runtime;
     private final QueryPreparer preparer;
@@ -43,16 +54,26 @@ public final class SynchronousQueries implements QueryService {
         this.fetcher = fetcher;
     }
 
+    /** A pin lasts only as long as this coordinator's lease. A query whose release was deleted after that is planned again. */
     @Override
     public QueryResult executeQuery(QueryRequest request) {
+        while (true) {
+            try {
+                return executeOnce(request);
+            } catch (ReleaseDeletedException e) {
+                LOG.warn("repeating a query: {}", e.getMessage());
+            }
+        }
+    }
+
+    private QueryResult executeOnce(QueryRequest request) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         QueryKey key = QueryKey.newBuilder()
                 .setId(Long.toHexString(runtime.getLocalNode().incarnation()) + "-"
                         + Long.toHexString(random.nextLong()))
                 .build();
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), null)) {
-            QueryOutput output =
-                    runner.runQuery(key, query, ExecutionSnapshot.getDefaultInstance(), ExecutionObserver.NONE);
+            QueryOutput output = runQuery(key, query);
             return new StreamedResult(
                     query.releaseName(),
                     output.columns(),
@@ -63,6 +84,29 @@ public final class SynchronousQueries implements QueryService {
         } catch (InterruptedException | RuntimeException | Error e) {
             leases.release(key);
             throw SkyshardException.classify(e);
+        }
+    }
+
+    private QueryOutput runQuery(QueryKey key, PreparedQuery query) throws InterruptedException {
+        try {
+            return runner.runQuery(key, query, ExecutionSnapshot.getDefaultInstance(), new ExecutionObserver() {
+                @Override
+                public void handleProgress(QueryExecution execution) {
+                    checkRelease(query);
+                }
+            });
+        } catch (SkyshardException e) {
+            if (e.getCode().isRetryable() || e.getCode() == ErrorCode.CHUNKS_UNAVAILABLE) {
+                checkRelease(query);
+            }
+            throw e;
+        }
+    }
+
+    private static void checkRelease(PreparedQuery query) {
+        PinnedRelease release = query.release();
+        if (release != null && release.isDeleted()) {
+            throw new ReleaseDeletedException(query.releaseName());
         }
     }
 

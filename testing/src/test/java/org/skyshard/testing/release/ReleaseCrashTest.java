@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -178,6 +179,32 @@ class ReleaseCrashTest {
             assertThat(releases.verifyRelease(getName(generation))).isEmpty();
         }
         checkAnswers(answers);
+        awaitDeletionOfOldFiles();
+    }
+
+    @Test
+    void repeatsAQueryWhoseReleaseIsDeletedWhileItsCoordinatorIsPaused() throws Exception {
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            client.fetchRows(QUERY);
+            CompletableFuture<List<List<String>>> rows;
+            try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+                debugger.addBreakpoint("coordinator.query.QueryRunner.runQuery");
+                rows = CompletableFuture.supplyAsync(() -> client.fetchRows(QUERY));
+                debugger.waitForBreakpoint("runQuery");
+                cluster.pauseNode("coordinator-0");
+                try {
+                    generation++;
+                    replaceRelease(1, createLoadRequest());
+                    awaitDeletionOfOldFiles();
+                } finally {
+                    cluster.resumeNode("coordinator-0");
+                }
+            }
+            assertThat(rows.get()).isEqualTo(rowsByVariant.get(generation % 2));
+        }
+    }
+
+    private static void awaitDeletionOfOldFiles() {
         for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
             Path releaseRoot = cluster.getNode(workerId).getDataDirectory().resolve("files/releases");
             await().atMost(TIMEOUT)
