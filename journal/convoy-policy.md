@@ -48,9 +48,32 @@ cached rows; runs of one build differ by about 5%.
 So nodes start with half of their heap, and a young generation of at least a quarter. One worker for each machine is best: it
 compiles the code once, and its collector has all cores. A local cluster keeps three workers by default, for replication.
 
-## Not solved
-- **Slowdown.** In a closed loop nearly all 80 scans in flight read detections, and each waits for the whole convoy. A join that
-  takes 0.13 s alone has a slowdown above 100. Making lone scans faster raised join p95 from 43 to 72 at the same convoy time. With
-  equal shares, slowdown is 80 times a scan's shared cost over its cost alone, and that ratio is about one half, so cost tiers
-  could at best approach 40, while reading every column once for each tier. We kept the single read.
-- **Cold JVMs.** The first 80 scans take 15 s instead of 9 s. See [cold-start.md](cold-start.md) for what was done later.
+## Slowdown: letting expensive riders skip visits (34af341, removed)
+In a closed loop nearly all 80 scans in flight read detections, and each waits for the whole convoy, so the cheapest has the
+largest slowdown. A fluid model with lone times from 0.13 to 1.15 s predicted a p95 of 55 instead of 150 if each scan advanced in
+inverse proportion to its lone time. So a rider that cost n times the cheapest rode one visit in n, over n revolutions of the one
+elevator. Single runs of 240 scans on three 8-core Zen 5 machines with 125 million rows each; compare only within a machine:
+
+| Machine | Policy | Seconds | GB read | p95 slowdown, detection and join |
+| --- | --- | --- | --- | --- |
+| 1 | every visit | 14.5 | 17 | 77, 81 |
+| 1 | skipping, two runs | 14.9, 12.8 | 24 | 98, 86 and 78, 84 |
+| 2 | every visit, two runs | 13.8, 12.2 | 17 | 79, 85 and 61, 61 |
+| 2 | skipping, with the skipped visits aligned | 16.3 | 22 | 78, 72 |
+| 3 | every visit | 10.6 | 17 | 69, 70 |
+| 3 | skipping, up to 16 revolutions | 11.8 | 33 | 73, 79 |
+
+The model was out of date: after the executor's changes, lone times span a factor of 2.5 and not 9. A rider's measured cost also
+predicts its lone time poorly, since the first rider to need a column pays for decoding it. With every visit shared, the
+23 templates' slowdowns had a median of 42. The sum of all response times is about 80 times the run's length under any policy,
+so a schedule can only move slowdown between scans. Meeting 40 needs more shared work, not a better order.
+
+## Outliers in a cold JVM
+A disk-bound pass on a new worker read 36.7 GB for a union of 30.1 GB. The suspected cause was that kernels which were not compiled yet
+made ordinary scans look like outliers. Costs are now compared in windows of 0.5 s, a task must be the outlier in 2 successive windows (10 if
+chunks come from the disk), and it must take 15% of the scan threads' time. This also took a sort out of the scheduler's lock after every visit.
+It was not measured separately from the warm-up ([cold-start.md](cold-start.md)).
+
+## Short passes
+An object pass takes 20 to 50 ms, which is less than the wait for a burst, so a cached parent table does not gather. A partial's
+32 per-thread instances are flushed by all scan threads instead of one. Neither was measured separately.

@@ -18,14 +18,49 @@ Nothing gave a wrong answer at any size. Everything below is about time.
 | A 10 s pass moved only 51 to 73 of 5,592 chunks although the first worker finished in half the time. | An idle worker asked the 32 workers with the longest backlogs, of which about two share a chunk with it. | It asks the three of its own peers with the longest backlogs. | 211 to 316 chunks moved, and the pass took 8.7 to 9.5 s instead of 9.6 to 10.4 s. |
 | Each coordinator sent 130 to 150 MB/s and spent 9 to 13% of its time finding unassigned chunks. | Checkpoints of inline payloads every second, to three replicas; a full pass over the tasks for each yielded chunk. | See metadata-scale.md. | 77 MB/s at most. Throughput did not rise: 53,600 scans per hour after, against 57,800 before, on other machines. |
 
+## Relays
+An exchange opened partitions x workers connections, and the partitions grow with the data, so this was quadratic. A second shuffle
+stage would have needed its own failure handling. Instead, a consumer asks one producer in each group of about the square root of their
+number, and that producer fetches from the rest of its group. A relay holds a partial that the consumer needs anyway, so its
+failure is the loss of that partial, and needs no new case. At 1,000 workers, a GROUP BY through 113 partitions took 7.0 and 5.4 s in its second and third
+runs, where a similar one had taken 35 s and over 60 s. Other changes lay between the two builds.
+
+A profile of that query at 300 workers showed 8% of the coordinator's time in copying each partial's inline payload for each
+consumer, only to clear it. The header is now built once. Lookups also got their own network threads. Neither was measured alone.
+
+## Balancing by backlog
+While scans keep arriving, a faster worker is rarely idle: it runs them with fewer riders in each visit. So takeover by idle workers
+seldom started. Workers now report a backlog. Single runs of 240 scans on 30 one-core workers, in thousands of scans per hour, in one set of JVMs that
+was still getting faster:
+
+| Rule | Equal workers | Nine workers confined to a half or a quarter of their cores |
+| --- | --- | --- |
+| no takeover | 60, 62 | |
+| idle workers only | 66, 68 | 53 |
+| also at twice the backlog and 0.75 s more | 67, 70 | 49 |
+| the same, and later scans follow each move | 57 | 61, 55, 56 |
+| three times the backlog and 1.5 s more, and later scans follow (chosen) | | 60 |
+
+The first attempt moved chunks at 1.5 times the backlog and remembered every move. It moved three times the chunk count in a run, and was about 7%
+slower than idle takeover alone: each move starts a task for every rider, and remembered noise unbalances the next scans. Only moves above the
+chosen threshold are remembered.
+
+Then one of 12 two-core workers was stopped for three quarters of the time, in passes of 80 scans over 505 million rows:
+
+| Build | Seconds without | Seconds with the slow worker |
+| --- | --- | --- |
+| backlogs | 6.1 to 6.8 | 9.4, 7.6, 7.9 |
+| a yield applies to all convoys, and idle replicas duplicate the last 3% | 6.2 to 7.0 | 7.7, 6.8, 7.3, and with another worker 6.8, 7.2, 6.4 |
+
+A trace showed both causes. The slow worker kept its object chunks, because their backlog was compared with the successor's detection backlog, and it
+needed 3 s to finish the visits that it had begun. The two changes were measured together.
+
 ## What is left
-- A cold worker uses 6 to 8 times the normal processor time until its vector code is compiled. With ten JVMs on four
-  cores that is most of the 1,000-worker run.
-- An exchange opens partitions x workers connections. That is linear in the workers for a given query, but a tree of
-  merges would need far fewer.
-- Chunk takeover is limited to a worker's 20 peers, and a chunk in progress cannot move. With 18 chunks for each worker and
-  processors that differ by a factor of two, the first worker still finishes at 55% of the pass.
-- An ID list waits for the slowest of up to 50 workers, twice, so its p99 follows the workers' p99.98.
+- Lookups wait behind scan reads on a saturated disk. A convoy reads ahead by chunks, and nothing bounds the bytes in the disk's queue by time.
+- Coordinators with two cores collapsed under 500 lookups per second right after a start: latency reached 60 s, and 22 lookups failed with
+  an ID index timeout. Nothing sheds interactive load.
+- At 300 workers, a lookup's p99 is 20 to 31 ms without scans. Beside scans it is several times that, although coordinators were 40 to 60% idle and paused for
+  at most 34 ms. The burst of 24,000 task requests through the network tunnel is the suspected cause.
 
 ## Mistakes in measuring
 The first lookup runs showed stalls of a second in every class. They were the benchmark's own cold JVM and TLS
