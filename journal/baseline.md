@@ -16,3 +16,15 @@ worker, default settings, 240 scans with 80 at once, 500 interactive queries per
 
 The gain is 1.19x and 1.31x. Seed 1 of 620a731 ran in a period in which the virtual cores waited 122 s for the host's (15 s in
 the baseline's), and the worker had not yet touched all of its larger heap; we did not separate the two causes of its latency.
+
+## Later versions
+The same set-up, each version on its own machine of that type. Versions differ by many changes; the other journal entries separate them.
+
+| Version | scans per hour | CPU seconds | 80 scans of all templates, seconds |
+| --- | --- | --- | --- |
+| f5975aa | 29,665 and 32,966 | 764 and 711 | |
+| 5a16cb3 | 48,075 | 452 | 8.65 |
+| bf3bfba | 51,453 and 57,625 | 459 and 423 | 7.51; on another machine 6.93 to 7.51 |
+| a1dea61 | 55,692, 60,358 and 65,227 | 433, 404 and 377 | 6.78 to 7.56 |
+
+The median of a1dea61 is 2.2 times the baseline's figures above. Those came from another machine and an older HTTP client, which used more CPU.
