@@ -27,4 +27,5 @@ The same set-up, each version on its own machine of that type. Versions differ b
 | bf3bfba | 51,453 and 57,625 | 459 and 423 | 7.51; on another machine 6.93 to 7.51 |
 | a1dea61 | 55,692, 60,358 and 65,227 | 433, 404 and 377 | 6.78 to 7.56 |
 
-The median of a1dea61 is 2.2 times the baseline's figures above. Those came from another machine and an older HTTP client, which used more CPU.
+With a1dea61's client and the lists of its first two runs, `baseline` gave 25,672 and 30,063 scans per hour (896 and 801 CPU seconds) on
+another machine, so the gain is 2.2x and 2.0x. Its warm-up was 80 scans instead of 160, and the versions did not alternate.

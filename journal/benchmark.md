@@ -40,7 +40,7 @@ The first comparison ran each peer once, cold, on another machine. ClickHouse's 
 - **Joins.** The memory limit had been divided by the concurrency, and one template names the large table on the build side. With the
   small table on that side and one limit for all queries, the class takes 17 s. The two changes were not separated.
 - **Plans.** No setting wins everywhere, so each template gets the fastest of its variants in the warm-up. At 505 million rows, a flat
-  dictionary won 4 of the 6 joins with `visit`; a hash join without runtime filters won 6 templates; a sharded merge join won one;
+  dictionary won 4 of the 6 joins with `visit`; a hash join without runtime filters won 7 templates; a sharded merge join won one;
   ordered aggregation won none, although it had won four at 30 million rows.
 - **Tried at 30 million rows, without a clear gain:** `mmap` and `pread` reads, and writing results with `INSERT INTO FUNCTION file`.
 - **A known remainder.** Windows that reuse the table's order took 15-57% less CPU at 30 million rows, but 2 to 4 times the elapsed time.
