@@ -80,7 +80,7 @@ The stricter rules found nothing. The new templates found two defects in their f
 | A coordinator with a full disk refuses uploads, which it decodes from a temporary file. | Seed 9101, and eight other runs | None but a clear error and a stated limit. The checker still reports it. |
 | A coordinator that was paused for 17 s lost its pin with its lease. The release was dropped, and a scan failed 24 s after the pause by naming a healthy chunk. | Seed 7303 | The query is planned again. No later run met this case, not even that seed, so only `ReleaseCrashTest` shows the fix. |
 | An index reply without keys, from an older worker, would have dropped an upload's rows silently. | Review; not reproduced. | It fails the query. There is no test. |
-| Two results with two replicas were unreadable while both holders were down. | Seed 8407 | None; guarantees.md states it. Why the sweep made no third copy in 5.7 s was not traced. |
+| Two results with two replicas were unreadable while both holders were down. | Seed 8407 | A worker's return started nothing. The copy waited for the running sweep, the sweep interval and every job before it on one thread, where a copy to a worker that has just died blocks for up to 10 s. `MissingReplicaWriter` now copies on the membership change, 16 jobs at a time. Delaying COMPLETED instead would stop every job of a three-worker cluster that has lost a worker. |
 | Two lookups that named their release took over 3 s. A `drop` was waiting for a restarted coordinator's old lease when a member was partitioned. | Seed 8406, from the lookups that the latency rule omits | None; guarantees.md states it. |
 
 Suspicions that reading refuted: a hedged index reply routes a row twice, but `RoutedRowSource` removes the copy; a cached

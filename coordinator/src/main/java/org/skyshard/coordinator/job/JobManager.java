@@ -4,11 +4,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -85,8 +88,21 @@ public final class JobManager implements JobService, AutoCloseable {
         context.runtime().addService(new DrainReporter(sweeper, sweeping::requestRun));
         watches = List.of(
                 sweeper.watchJobs(),
+                watchCoordinators(),
                 context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
         sweeping.start();
+    }
+
+    /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */
+    private Subscription watchCoordinators() {
+        Membership membership = context.runtime().getMembership();
+        AtomicReference<List<NodeInfo>> known = new AtomicReference<>(membership.getCoordinators());
+        return membership.addListener(() -> {
+            List<NodeInfo> coordinators = membership.getCoordinators();
+            if (!coordinators.equals(known.getAndSet(coordinators))) {
+                sweeping.requestRun();
+            }
+        });
     }
 
     @Override
@@ -259,7 +275,7 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public void setOutcomeListener(Consumer<JobOutcome> listener) {
-        store.setEndListener(record -> listener.accept(JobViews.createOutcome(record)));
+        store.addEndListener(record -> listener.accept(JobViews.createOutcome(record)));
     }
 
     private static void checkPending(JobRecord.Builder record, String action) {

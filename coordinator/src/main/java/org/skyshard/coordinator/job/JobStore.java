@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.skyshard.cluster.metadata.CommitConflictException;
@@ -31,7 +32,7 @@ final class JobStore {
     private final ReleaseCatalog releases;
     private final SharedBarrier barrier;
     private final WrittenRecords writtenRecords = new WrittenRecords();
-    private volatile Consumer<JobRecord> endListener = _ -> {};
+    private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
     JobStore(MetadataStore metadata, ReleaseCatalog releases) {
         this.metadata = metadata;
@@ -39,9 +40,9 @@ final class JobStore {
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
     }
 
-    /** Sets the listener for the updates that give a job its end time. */
-    void setEndListener(Consumer<JobRecord> listener) {
-        endListener = listener;
+    /** Adds a listener for the updates that give a job its end time. */
+    void addEndListener(Consumer<JobRecord> listener) {
+        endListeners.add(listener);
     }
 
     static boolean isActive(JobRecord record) {
@@ -177,7 +178,7 @@ final class JobStore {
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
                 if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
-                    endListener.accept(updated);
+                    endListeners.forEach(listener -> listener.accept(updated));
                 }
                 return updated;
             } catch (UnknownCommitOutcomeException | CommitConflictException e) {

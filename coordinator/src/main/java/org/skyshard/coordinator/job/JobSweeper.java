@@ -53,6 +53,7 @@ final class JobSweeper {
 
     private final JobContext context;
     private final JobRepairer repairer;
+    private final MissingReplicaWriter missingReplicas;
     private final MaintenanceIndex index;
     private final Deque<String> unloadedDirectories = new ArrayDeque<>();
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
@@ -63,12 +64,17 @@ final class JobSweeper {
     JobSweeper(JobContext context, long sweepsPerVerification) {
         this.context = context;
         this.repairer = new JobRepairer(context);
+        this.missingReplicas = new MissingReplicaWriter(context, repairer);
         this.index = new MaintenanceIndex(context.files().getReplicaCount(), sweepsPerVerification);
     }
 
     /** Call this before the first sweep. */
     Subscription watchJobs() {
         Subscription reads = repairer.watchReads();
+        Subscription workers = missingReplicas.watchWorkers();
+        context.store()
+                .addEndListener(record -> Thread.startVirtualThread(
+                        () -> missingReplicas.trackJob(record.getId(), listFilesOrUnknown(record))));
         Subscription records = context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, path -> {
             if (path.equals(JobIds.ROOT)) {
                 changesMissed.set(true);
@@ -78,6 +84,7 @@ final class JobSweeper {
         });
         return () -> {
             records.close();
+            workers.close();
             reads.close();
         };
     }
@@ -184,7 +191,9 @@ final class JobSweeper {
         if (record.getDeleted()) {
             index.putJob(record.getId(), 0, List.of());
         } else {
-            index.putJob(record.getId(), record.getDestructionTime(), listFilesOrUnknown(record));
+            List<FileReferenceMessage> files = listFilesOrUnknown(record);
+            index.putJob(record.getId(), record.getDestructionTime(), files);
+            missingReplicas.trackJob(record.getId(), files);
         }
     }
 

@@ -97,10 +97,7 @@ final class MaintenanceIndex {
             entry.holderIds = holderIds;
             entry.verifiedSweep = NEVER;
         }
-        entry.replicaCount = files.stream()
-                .mapToInt(FileReferenceMessage::getHolderIdsCount)
-                .min()
-                .orElse(Integer.MAX_VALUE);
+        entry.replicaCount = MissingReplicaWriter.countReplicas(files);
     }
 
     void removeJob(String id) {

@@ -45,6 +45,31 @@ class ResultReplicaTest {
     }
 
     @Test
+    void addsMissingReplicaWhenWorkerReturns(@TempDir Path directory) throws IOException {
+        try (ProcessCluster cluster =
+                        ProcessCluster.startCluster(directory, 1, 1, 3, Map.of("job.sweep_interval", "1h"));
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            cluster.stopNodes("worker-2");
+            List<String> jobIds = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                if (index == 10) {
+                    // The new process has to find the earlier jobs in the metadata store.
+                    cluster.killNodes("coordinator-0");
+                    cluster.restartNodes("coordinator-0");
+                }
+                jobIds.add(client.submitJob(new TapQuery("SELECT table_name FROM TAP_SCHEMA.tables", "csv")));
+                client.waitForJob(jobIds.getLast()).checkCompleted();
+            }
+            cluster.restartNodes("worker-2");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(jobIds)
+                            .allSatisfy(jobId -> assertThat(
+                                            NodeDisks.listFiles(getJobDirectory(cluster, "worker-2", jobId)))
+                                    .hasSize(1)));
+        }
+    }
+
+    @Test
     void repairsOnReadMovesOnDrainAndDeletesEveryCopy(@TempDir Path directory) throws IOException {
         try (ProcessCluster cluster = ProcessCluster.startCluster(
                         directory, 1, 2, 3, Map.of("job.sweep_interval", "1h", "job.replication", "2"));
