@@ -2,6 +2,7 @@ package org.skyshard.coordinator;
 
 import java.time.Duration;
 import java.util.List;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.coordinator.api.JobService;
@@ -11,7 +12,6 @@ import org.skyshard.coordinator.forwarding.QueryRouter;
 import org.skyshard.coordinator.job.JobManager;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.node.NodeHealth;
-import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.query.AdmissionQueue;
 import org.skyshard.coordinator.query.AttachedTables;
 import org.skyshard.coordinator.query.PartialLeases;
@@ -33,7 +33,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final PeerService peerService;
     private final JobManager jobs;
     private final ReleaseService releases;
-    private final List<PeriodicTask> periodicTasks;
+    private final List<BackgroundTask> periodicTasks;
 
     public CoordinatorNode(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -57,9 +57,9 @@ public final class CoordinatorNode implements AutoCloseable {
         this.peerService = new PeerService(runtime, health, router, queries, jobs::openResult);
         this.releases = new ReleaseService(runtime);
         this.periodicTasks = List.of(
-                new PeriodicTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
-                new PeriodicTask("lease renewal", QueryScopes.LEASE_DURATION.dividedBy(8), leases::renewAll),
-                new PeriodicTask("admission", Duration.ofSeconds(1), admission::admitScans));
+                new BackgroundTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
+                new BackgroundTask("lease renewal", QueryScopes.LEASE_DURATION.dividedBy(8), leases::renewAll),
+                new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitScans));
     }
 
     /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */
@@ -86,7 +86,7 @@ public final class CoordinatorNode implements AutoCloseable {
         runtime.addService(peerService);
         preparer.warmUp();
         router.start();
-        periodicTasks.forEach(PeriodicTask::start);
+        periodicTasks.forEach(BackgroundTask::startWithRun);
         jobs.start();
     }
 
@@ -111,7 +111,7 @@ public final class CoordinatorNode implements AutoCloseable {
         router.close();
         releases.close();
         jobs.close();
-        periodicTasks.forEach(PeriodicTask::close);
+        periodicTasks.forEach(BackgroundTask::close);
         localExecutor.close();
     }
 }

@@ -4,9 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.Settings;
 
 /**
@@ -23,8 +21,7 @@ final class IdleHeapReleaser implements AutoCloseable {
     private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
 
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("idle-heap").factory());
+    private final BackgroundTask timer = new BackgroundTask("idle-heap", CHECK_INTERVAL, this::checkActivity);
     private final Duration idleTimeout;
     /** The total allocation at the start of {@link #idleDuration}. */
     private long startBytes;
@@ -33,8 +30,7 @@ final class IdleHeapReleaser implements AutoCloseable {
 
     IdleHeapReleaser(Settings settings) {
         idleTimeout = settings.getDuration("memory.idle_timeout", DEFAULT_IDLE_TIMEOUT);
-        var _ = timer.scheduleWithFixedDelay(
-                this::checkActivity, CHECK_INTERVAL.toMillis(), CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        timer.start();
     }
 
     /** Pauses the process for a full collection, and uncommits the free regions. Thread-safe. */
@@ -74,6 +70,6 @@ final class IdleHeapReleaser implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        timer.close();
     }
 }

@@ -37,8 +37,7 @@ final class NodeProcess {
         }
         SettingNames.validateNames(options.settings.keySet());
         LogConfigurator.configureNodeLogging(new Settings(options.settings));
-        Thread.setDefaultUncaughtExceptionHandler(
-                (thread, failure) -> LOG.error("uncaught exception in thread {}", thread.getName(), failure));
+        Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler(Runtime.getRuntime()::halt));
         Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             Thread closer = Thread.ofPlatform()
@@ -47,6 +46,7 @@ final class NodeProcess {
                     .start(() -> components.forEach(NodeProcess::closeComponent));
             Uninterruptibles.joinUninterruptibly(closer, SHUTDOWN_TIMEOUT);
         }));
+        components.push(HeapWatchdog.startWatchdog());
         starter.startNode(components::push);
         if (options.readyFile != null) {
             Files.write(options.readyFile, new byte[0]);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.Subscription;
@@ -22,7 +23,6 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.node.ClusterClock;
-import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -51,7 +51,7 @@ public final class JobManager implements JobService, AutoCloseable {
     private final Duration retention;
     private final JobSupervisor supervisor;
     private final JobSweeper sweeper;
-    private final PeriodicTask sweeping;
+    private final BackgroundTask sweeping;
     private final JobViews views;
     private final JobLister lister;
     private final PhaseWaiter phaseWaiter;
@@ -78,7 +78,7 @@ public final class JobManager implements JobService, AutoCloseable {
         Duration sweepInterval = settings.getDuration("job.sweep_interval", Duration.ofSeconds(15));
         Duration verificationInterval = settings.getDuration("job.verification_interval", Duration.ofMinutes(30));
         this.sweeper = new JobSweeper(context, Math.max(1, verificationInterval.dividedBy(sweepInterval)));
-        this.sweeping = new PeriodicTask("job sweep", sweepInterval, sweeper::sweepJobs);
+        this.sweeping = new BackgroundTask("job sweep", sweepInterval, sweeper::sweepJobs);
     }
 
     public void start() {
@@ -90,7 +90,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 sweeper.watchJobs(),
                 watchCoordinators(),
                 context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
-        sweeping.start();
+        sweeping.startWithRun();
     }
 
     /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */

@@ -7,10 +7,10 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +24,7 @@ final class JobRepairer {
 
     private final JobContext context;
     private final Set<String> damagedIds = ConcurrentHashMap.newKeySet();
-    private final PeriodicTask task = new PeriodicTask("job repair", Duration.ofDays(1), this::repairDamagedJobs);
+    private final BackgroundTask task = new BackgroundTask("job repair", Duration.ofDays(1), this::repairDamagedJobs);
 
     JobRepairer(JobContext context) {
         this.context = context;

@@ -10,12 +10,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.coordinator.node.PeriodicTask;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.ProgressReport;
@@ -38,8 +38,9 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private final String owner;
     private final long startupDeadlineNanos = System.nanoTime() + STARTUP_GRACE.toNanos();
     private final Map<String, RunningJob> runningJobs = new ConcurrentHashMap<>();
-    private final PeriodicTask reconciliation = new PeriodicTask("job reconciliation", INTERVAL, this::reconcileJobs);
-    private final PeriodicTask takeover = new PeriodicTask("job takeover", INTERVAL, this::takeOverJobs);
+    private final BackgroundTask reconciliation =
+            new BackgroundTask("job reconciliation", INTERVAL, this::reconcileJobs);
+    private final BackgroundTask takeover = new BackgroundTask("job takeover", INTERVAL, this::takeOverJobs);
     private List<Subscription> subscriptions = List.of();
 
     JobSupervisor(JobContext context) {
@@ -53,8 +54,8 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
                         .getMetadataStore()
                         .watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
                 context.runtime().getMembership().addListener(takeover::requestRun));
-        reconciliation.start();
-        takeover.start();
+        reconciliation.startWithRun();
+        takeover.startWithRun();
     }
 
     int getRunningCount() {

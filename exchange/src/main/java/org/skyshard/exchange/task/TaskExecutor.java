@@ -1,16 +1,17 @@
 package org.skyshard.exchange.task;
 
+import java.time.Duration;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -46,10 +47,12 @@ public final class TaskExecutor implements AutoCloseable {
     private final ExecutorService interactiveThreads;
     private final ExecutorService stageThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(ExecutionThreads.createInteractiveFactory("heartbeat"));
+    private final BackgroundTask heartbeats = new BackgroundTask(
+            "heartbeat",
+            Duration.ofMillis(500),
+            () -> tasks.forEach(task -> task.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
+    private final BackgroundTask scopeExpiry;
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     public TaskExecutor(NodeRuntime runtime, TableProvider tables, ChunkTaskRunner chunkRunner) {
         int coreCount = runtime.getConfiguration().coreCount();
         this.scopes = new QueryScopes(runtime);
@@ -60,12 +63,9 @@ public final class TaskExecutor implements AutoCloseable {
         this.unitThreadCount = Math.clamp(runtime.getConfiguration().memoryBytes() >>> 28, 1, coreCount);
         this.interactiveThreads = Executors.newFixedThreadPool(
                 2 * coreCount + 4, ExecutionThreads.createInteractiveFactory("interactive"));
-        timer.scheduleWithFixedDelay(
-                () -> tasks.forEach(task -> task.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)),
-                500,
-                500,
-                TimeUnit.MILLISECONDS);
-        timer.scheduleWithFixedDelay(() -> stageThreads.execute(scopes::removeExpiredScopes), 30, 30, TimeUnit.SECONDS);
+        this.scopeExpiry = new BackgroundTask("scope-expiry", Duration.ofSeconds(30), scopes::removeExpiredScopes);
+        heartbeats.start();
+        scopeExpiry.start();
         runtime.getCounters().registerGauge("running_tasks", tasks::size);
         runtime.getCounters().registerGauge("open_queries", scopes::getScopeCount);
         runtime.getCounters().registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
@@ -164,7 +164,8 @@ public final class TaskExecutor implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        heartbeats.close();
+        scopeExpiry.close();
         interactiveThreads.shutdownNow();
         stageThreads.shutdownNow();
     }

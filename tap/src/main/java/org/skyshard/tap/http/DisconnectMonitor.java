@@ -1,30 +1,25 @@
 package org.skyshard.tap.http;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.skyshard.cluster.BackgroundTask;
 
 /**
  * Interrupts blocked request threads whose clients have disconnected. HTTP/1.1 gives no notice while a handler runs,
  * so one thread polls their sockets; a call that returns between two polls costs no system call.
  */
 public final class DisconnectMonitor implements AutoCloseable {
-    private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("http-disconnect-monitor").daemon().factory());
+    private final BackgroundTask timer = new BackgroundTask(
+            "http-disconnect-monitor", POLL_INTERVAL, () -> registrations.forEach(Registration::pollConnection));
 
     public DisconnectMonitor() {
-        var _ = timer.scheduleWithFixedDelay(
-                () -> registrations.forEach(Registration::pollConnection),
-                POLL_INTERVAL_MILLIS,
-                POLL_INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
+        timer.start();
     }
 
     /** Runs an action that neither reads the request nor touches the response. */
@@ -42,7 +37,7 @@ public final class DisconnectMonitor implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        timer.close();
     }
 
     private static final class Registration {

@@ -11,13 +11,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.http.Json;
@@ -25,14 +24,13 @@ import org.skyshard.tap.http.Json;
 /** Writes events as JSON lines to a rotating file, in batches on its own thread, so that a slow disk delays no query. */
 public final class QueryLog implements AutoCloseable {
     private static final int MAX_QUEUED_EVENTS = 20_000;
-    private static final long FLUSH_INTERVAL_MILLIS = 200;
+    private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
     private static final FileSize MAX_FILE_SIZE = FileSize.valueOf("64MB");
     private static final int OLD_FILE_COUNT = 7;
 
     private final BlockingQueue<QueryEvent> queue = new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS);
     private final RollingFileAppender<List<QueryEvent>> appender = new RollingFileAppender<>();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("query-log").daemon().factory());
+    private final BackgroundTask timer = new BackgroundTask("query-log", FLUSH_INTERVAL, this::flushEvents);
 
     public QueryLog(Path file) {
         ContextBase context = new ContextBase();
@@ -56,8 +54,7 @@ public final class QueryLog implements AutoCloseable {
         if (!appender.isStarted()) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot open the query log " + file);
         }
-        var _ = timer.scheduleWithFixedDelay(
-                this::flushEvents, FLUSH_INTERVAL_MILLIS, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        timer.start();
     }
 
     /** Returns false if the event is dropped because the writer has fallen behind. */

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.EssentialThreadError;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.exchange.Backlogs;
@@ -58,7 +59,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                         : ExecutionThreads.createBulkFactory("scan"));
         for (int i = 0; i < settings.threadCount(); i++) {
             int threadIndex = i;
-            scanThreads.execute(() -> runScanThread(threadIndex));
+            scanThreads.execute(() -> EssentialThreadError.runEssential(() -> runScanThread(threadIndex)));
         }
     }
 

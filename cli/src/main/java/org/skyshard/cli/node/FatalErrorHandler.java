@@ -1,0 +1,27 @@
+package org.skyshard.cli.node;
+
+import java.util.function.IntConsumer;
+import org.skyshard.cluster.EssentialThreadError;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs uncaught exceptions, and ends a process that has lost an essential thread or its heap, so that it is restarted. */
+record FatalErrorHandler(IntConsumer exitAction) implements Thread.UncaughtExceptionHandler {
+    /** EX_SOFTWARE of sysexits.h. */
+    static final int EXIT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FatalErrorHandler.class);
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+        boolean fatal = failure instanceof EssentialThreadError || failure instanceof OutOfMemoryError;
+        try {
+            LOG.error("uncaught exception in thread {}{}", thread.getName(), fatal ? "; the node exits" : "", failure);
+        } finally {
+            // Logging needs heap too.
+            if (fatal) {
+                exitAction.accept(EXIT_STATUS);
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.skyshard.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.BackgroundTask;
+
+class FatalErrorTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final Thread.UncaughtExceptionHandler previousHandler = Thread.getDefaultUncaughtExceptionHandler();
+    private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
+    private final FatalErrorHandler handler = new FatalErrorHandler(exitStatus::complete);
+
+    @BeforeEach
+    void installHandler() {
+        Thread.setDefaultUncaughtExceptionHandler(handler);
+    }
+
+    @AfterEach
+    void restoreHandler() {
+        Thread.setDefaultUncaughtExceptionHandler(previousHandler);
+    }
+
+    @Test
+    void repeatsTaskAfterOccasionalOutOfMemoryErrors() {
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        try (var _ = startTask(runCount -> {
+            if (runCount % 2 == 1) {
+                throw new OutOfMemoryError("injected");
+            }
+            if (runCount == 200) {
+                completion.complete(true);
+            }
+        })) {
+            assertThat(completion).succeedsWithin(TIMEOUT);
+        }
+        assertThat(exitStatus).isNotDone();
+    }
+
+    @Test
+    void exitsIfTaskAlwaysRunsOutOfMemory() {
+        assertExitsOn(new OutOfMemoryError("injected"));
+    }
+
+    @Test
+    void exitsIfErrorEndsTask() {
+        assertExitsOn(new NoClassDefFoundError("injected"));
+    }
+
+    @Test
+    void exitsOnUncaughtOutOfMemoryErrorButNotOnOtherFailuresOfRequestThreads() {
+        handler.uncaughtException(Thread.currentThread(), new StackOverflowError("injected"));
+        handler.uncaughtException(Thread.currentThread(), new IllegalStateException("injected"));
+        assertThat(exitStatus).isNotDone();
+        handler.uncaughtException(Thread.currentThread(), new OutOfMemoryError("injected"));
+        assertThat(exitStatus).isCompletedWithValue(FatalErrorHandler.EXIT_STATUS);
+    }
+
+    @Test
+    void reportsOnlySustainedFullCollections() {
+        HeapWatchdog watchdog = new HeapWatchdog();
+        long pauseMillis = 600_000;
+        watchdog.checkCollectionTime(pauseMillis);
+        for (int interval = 0; interval < HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
+            watchdog.checkCollectionTime(pauseMillis + interval * HeapWatchdog.INTERVAL.toMillis());
+        }
+        assertThatThrownBy(() -> watchdog.checkCollectionTime(2 * pauseMillis))
+                .hasMessageContaining("heap is exhausted");
+    }
+
+    private void assertExitsOn(Error error) {
+        try (var _ = startTask(_ -> {
+            throw error;
+        })) {
+            assertThat(exitStatus).succeedsWithin(TIMEOUT).isEqualTo(FatalErrorHandler.EXIT_STATUS);
+        }
+    }
+
+    private static BackgroundTask startTask(IntConsumer action) {
+        AtomicInteger runCount = new AtomicInteger();
+        BackgroundTask task =
+                new BackgroundTask("test", Duration.ofMillis(1), () -> action.accept(runCount.incrementAndGet()));
+        task.startWithRun();
+        return task;
+    }
+}
