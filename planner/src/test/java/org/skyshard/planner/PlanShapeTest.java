@@ -65,6 +65,11 @@ class PlanShapeTest implements PlanningContext {
             C S | Prune detection by 2 ID(s) | SELECT mjd FROM detection WHERE object_id IN (5, 6) ORDER BY mjd
             C | cone(1.0, 2.0, 0.1) or cone(3.0, 4.0, 0.2) | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 0.1)) = 1 OR DISTANCE(3, 4, ra, dec) < 0.2
             C | polygon of 4 vertices | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), BOX(1, 2, 3, 4)) = 1
+            C | Prune object by cone(266.40498 | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE('GALACTIC', 0, 0, 1)) = 1
+            C | Prune object by cone(266.40498 | SELECT ra FROM object WHERE DISTANCE(POINT('GALACTIC', GALACTIC_L(ra, dec), GALACTIC_B(ra, dec)), POINT('GALACTIC', 0, 0)) < 1
+            C | Prune object by cone( | SELECT ra FROM object WHERE CONTAINS(POINT('J2000', ra, dec), CIRCLE('ICRS', 1, 2, 1)) = 1
+            C | polygon of 4 vertices | SELECT ra FROM object WHERE INTERSECTS(BOX('ECLIPTIC', 1, 2, 3, 4), POINT('ICRS', ra, dec)) = 1
+            Sc C | chunks of object by circle | SELECT o.ra FROM object o JOIN TAP_UPLOAD.targets t ON CONTAINS(POINT(o.ra, o.dec), CIRCLE('GALACTIC', t.ra, t.dec, 0.01)) = 1
             C | ra in [1.0, 2.0], dec in [-90.0, 0.0] | SELECT ra FROM object WHERE ra BETWEEN 1 AND 2 AND dec < 0
             C S Sc C | Prune detection by the rows of stage 2 | SELECT mjd FROM detection WHERE object_id IN (SELECT TOP 10 object_id FROM object ORDER BY flux)
             C Sc C | chunks of object by circle(ra, dec, 0.1) | SELECT b.flux FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.1 WHERE a.object_id = 5

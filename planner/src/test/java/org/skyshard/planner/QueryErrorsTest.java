@@ -83,7 +83,13 @@ class QueryErrorsTest {
             SELECT CONTAINS(ra, CIRCLE(1, 2, 3)) FROM object | line 1, column 17: CONTAINS needs a POINT, CIRCLE, BOX or POLYGON
             SELECT CONTAINS(POINT(ra, dec), CIRCLE(20, 120, 3)) FROM object | line 1, column 33: CIRCLE has declination 120.0
             SELECT POLYGON(1, 2, 3, 4) | POLYGON takes three or more vertices
-            SELECT DISTANCE(POINT('ICRS', 1, 2), POINT('GALACTIC', 1, 2)) | does not convert between the coordinate systems
+            SELECT POINT('FK4', 1, 2) | unsupported coordinate system 'FK4'
+            SELECT CIRCLE('FK5 J1975', 1, 2, 3) | unsupported coordinate system 'FK5 J1975'
+            SELECT REGION('CIRCLE ECLIPTIC B1950.0 1 2 3') | unsupported coordinate system 'ECLIPTIC B1950.0'
+            SELECT BOX('ICRS GEOCENTER CARTESIAN2', 1, 2, 3, 4) | unsupported coordinate system
+            SELECT POINT(class, ra, dec) FROM object | the coordinate system of POINT must be a constant
+            SELECT POINT('GALACTIC', x, dec) FROM (SELECT ra AS x, dec FROM object) t | GALACTIC for the ICRS columns x and dec
+            SELECT COORD1(CASE WHEN ra > 1 THEN POINT('GALACTIC', 1, 2) ELSE POINT(1, 2) END) FROM object | COORD1 needs one coordinate system
             """)
     void namesTheCauseAndPosition(String sql, String expectedMessage) {
         assertThatThrownBy(() -> plan(sql))

@@ -32,9 +32,13 @@ class SkyGeometryTest {
         assertThat(Healpix.getIndex(order, ra - 360, dec)).isEqualTo(cell);
         assertThat(Healpix.getCenter(order, cell).getDistance(centerRa, centerDec))
                 .isLessThan(1e-11);
-        assertThat(Galactic.getLongitude(ra, dec)).isCloseTo(longitude, within(1e-11));
-        assertThat(Galactic.getLatitude(ra, dec)).isCloseTo(latitude, within(1e-11));
-        assertThat(Galactic.convertToIcrs(longitude, latitude).getDistance(ra, dec))
+        assertThat(SkyFrame.GALACTIC.getLongitude(SkyFrame.ICRS, ra, dec)).isCloseTo(longitude, within(1e-11));
+        assertThat(SkyFrame.GALACTIC.getLatitude(SkyFrame.ICRS, ra, dec)).isCloseTo(latitude, within(1e-11));
+        assertThat(Sphere.getDistance(
+                        SkyFrame.ICRS.getLongitude(SkyFrame.GALACTIC, longitude, latitude),
+                        SkyFrame.ICRS.getLatitude(SkyFrame.GALACTIC, longitude, latitude),
+                        ra,
+                        dec))
                 .isLessThan(1e-11);
         assertThat(Sphere.getDistance(ra, dec, otherRa, otherDec))
                 .isCloseTo(distance, within(2e-13))

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.ControlKernels;
 import org.skyshard.executor.kernel.GeometryKernels;
@@ -47,12 +48,8 @@ final class ScalarCalls {
             case TIMESTAMP_ADD, TIMESTAMP_FIELD, TIMESTAMP_MICROSECONDS ->
                 graph.applyOperation(function, TimestampKernels.create(function), widenAll(arguments));
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
-            case DISTANCE,
-                    POLYGON_AREA,
-                    POLYGONS_INTERSECT,
-                    POLYGON_WITHIN_POLYGON,
-                    GALACTIC_LONGITUDE,
-                    GALACTIC_LATITUDE ->
+            case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
+            case DISTANCE, POLYGON_AREA, POLYGONS_INTERSECT, POLYGON_WITHIN_POLYGON ->
                 graph.applyOperation(function, GeometryKernels.create(function), widenAll(arguments));
             default -> Arithmetic.create(function, widenAll(arguments));
         };
@@ -97,6 +94,16 @@ final class ScalarCalls {
             return graph.applyOperation(kernel, kernel.toOperation(), arguments[1], arguments[2]);
         }
         return graph.applyOperation(Function.HEALPIX_INDEX, GeometryKernels.create(Function.HEALPIX_INDEX), arguments);
+    }
+
+    private static Node createFrameConversion(Function function, Node[] arguments) {
+        SkyFrame source = SkyFrame.valueOf(String.valueOf(((ConstantNode) arguments[2]).value));
+        SkyFrame target = SkyFrame.valueOf(String.valueOf(((ConstantNode) arguments[3]).value));
+        return arguments[0].graph.applyOperation(
+                List.of(function, source, target),
+                GeometryKernels.createFrameConversion(function, source, target),
+                arguments[0],
+                arguments[1]);
     }
 
     private static Node createPolygonCall(Function function, Node[] arguments) {

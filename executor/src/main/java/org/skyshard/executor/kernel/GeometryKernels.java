@@ -10,8 +10,8 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
-import org.skyshard.common.sky.Galactic;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.common.vector.ColumnVector;
@@ -28,8 +28,7 @@ public final class GeometryKernels {
         return switch (function) {
             case DISTANCE -> new Operation(GeometryKernels::computeDistances, DataType.DOUBLE, CALL_NANOS / 4);
             case HEALPIX_INDEX -> new Operation(GeometryKernels::computeCells, DataType.BIGINT, CALL_NANOS / 2, true);
-            case GALACTIC_LONGITUDE -> createPositionFunction(Galactic::getLongitude);
-            case GALACTIC_LATITUDE -> createPositionFunction(Galactic::getLatitude);
+
             case POLYGON_CONTAINS ->
                 createPolygonFunction(
                         DataType.BOOLEAN,
@@ -74,6 +73,14 @@ public final class GeometryKernels {
                 CALL_NANOS / 4,
                 (arguments, row) -> mayContain(bounds, arguments, row)
                         && polygon.contains(getDouble(arguments[0], row), getDouble(arguments[1], row)));
+    }
+
+    /** Returns FRAME_LONGITUDE or FRAME_LATITUDE as a function of a position in {@code source}. */
+    public static Operation createFrameConversion(Function function, SkyFrame source, SkyFrame target) {
+        return createPositionFunction(
+                function == Function.FRAME_LONGITUDE
+                        ? (longitude, latitude) -> target.getLongitude(source, longitude, latitude)
+                        : (longitude, latitude) -> target.getLatitude(source, longitude, latitude));
     }
 
     /** Returns a cheap test of (ra, dec) that is FALSE only if the distance to the cone's center exceeds its radius. */

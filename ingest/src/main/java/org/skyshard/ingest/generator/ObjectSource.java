@@ -1,7 +1,7 @@
 package org.skyshard.ingest.generator;
 
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.sky.Galactic;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
@@ -48,7 +48,7 @@ final class ObjectSource implements BatchSource {
     }
 
     private void writeObject(RowWriter row, long ordinal, SkyPosition position) {
-        double planeDistance = Math.abs(Galactic.getLatitude(position.ra(), position.dec()));
+        double planeDistance = Math.abs(SkyFrame.GALACTIC.getLatitude(SkyFrame.ICRS, position.ra(), position.dec()));
         random.seek(ordinal);
         int objectClass = drawClass(planeDistance);
         boolean isGalaxy = objectClass == GALAXY;

@@ -2,8 +2,8 @@ package org.skyshard.ingest.generator;
 
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.sky.Galactic;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.ingest.proto.DenseRegion;
 
@@ -70,8 +70,9 @@ final class SkyDensity {
         double total = 0;
         for (int cell = 0; cell < CELL_COUNT; cell++) {
             SkyPosition center = Healpix.getCenter(ORDER, cell);
-            double latitude = Galactic.getLatitude(center.ra(), center.dec());
-            double longitude = Math.IEEEremainder(Galactic.getLongitude(center.ra(), center.dec()), 360);
+            double latitude = SkyFrame.GALACTIC.getLatitude(SkyFrame.ICRS, center.ra(), center.dec());
+            double longitude =
+                    Math.IEEEremainder(SkyFrame.GALACTIC.getLongitude(SkyFrame.ICRS, center.ra(), center.dec()), 360);
             double disk = StrictMath.exp(-Math.abs(latitude) / 5) / (360 * 2 * 5);
             double bulge =
                     StrictMath.exp(-(longitude * longitude / 49 + latitude * latitude / 9) / 2) / (2 * Math.PI * 7 * 3);

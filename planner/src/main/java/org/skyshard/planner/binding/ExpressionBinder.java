@@ -180,7 +180,9 @@ final class ExpressionBinder {
                 name.equals("IVO_HEALPIX_INDEX") && call.operandCount() == 2 ? findGeometry(call.operand(1)) : null;
         if (point != null) {
             return ScalarFunctions.bindCall(
-                    name, Relations.concatenate(List.of(bind(call.operand(0))), point.components()));
+                    name,
+                    Relations.concatenate(
+                            List.of(bind(call.operand(0))), GeometryBinder.getIndexedPosition(name, point)));
         }
         if (ScalarFunctions.isDefined(name)) {
             return ScalarFunctions.bindCall(name, bindAll(call.getOperandList()));

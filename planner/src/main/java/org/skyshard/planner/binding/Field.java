@@ -16,15 +16,17 @@ import org.skyshard.planner.scalar.Types;
  * @param schema the name and annotations
  * @param geometry the components, if the column is the text form of a geometry
  * @param qualifiedOnly true for a column that USING or NATURAL merged with another
+ * @param storedPosition true for the ra or dec column that a table's manifest names, which is ICRS
  */
 public record Field(
         List<String> qualifier,
         ColumnSchema schema,
         Column column,
         @Nullable Geometry geometry,
-        boolean qualifiedOnly) {
+        boolean qualifiedOnly,
+        boolean storedPosition) {
     static Field create(String name, Column column) {
-        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false);
+        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, false);
     }
 
     static DataType getDataType(Scalar value) {
@@ -38,11 +40,11 @@ public record Field(
     public Field withName(String name) {
         ColumnSchema renamed = new ColumnSchema(
                 name, schema.type(), schema.unit(), schema.ucd(), schema.description(), schema.uploaded());
-        return new Field(qualifier, renamed, column, geometry, qualifiedOnly);
+        return new Field(qualifier, renamed, column, geometry, qualifiedOnly, storedPosition);
     }
 
     Field withQualifier(List<String> newQualifier) {
-        return new Field(newQualifier, schema, column, geometry, qualifiedOnly);
+        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, storedPosition);
     }
 
     Field withColumn(Column newColumn, @Nullable Geometry newGeometry) {
@@ -53,7 +55,7 @@ public record Field(
                 schema.ucd(),
                 schema.description(),
                 schema.uploaded());
-        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly);
+        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, storedPosition);
     }
 
     /** Returns true if a reference with these leading name parts can denote this field. */

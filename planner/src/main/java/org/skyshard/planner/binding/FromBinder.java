@@ -183,7 +183,13 @@ final class FromBinder {
             }
             fields.add(
                     merged.contains(field.column())
-                            ? new Field(field.qualifier(), field.schema(), field.column(), field.geometry(), true)
+                            ? new Field(
+                                    field.qualifier(),
+                                    field.schema(),
+                                    field.column(),
+                                    field.geometry(),
+                                    true,
+                                    field.storedPosition())
                             : field);
         }
         Relation joined = createJoin(type, left.relation(), right.relation(), Scalars.conjoin(conditions), scope);

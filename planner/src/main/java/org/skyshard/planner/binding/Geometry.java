@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
@@ -18,13 +19,12 @@ import org.skyshard.planner.scalar.Scalars;
  * An ADQL geometry as DOUBLE expressions in degrees. Plans have no geometry type: each function of geometries becomes
  * an expression over the components.
  *
- * @param frame the upper-case name of the coordinate system; empty if none was given
- * @param components ra and dec; for a circle, then the radius; for a polygon, repeated for each vertex
+ * @param components longitude and latitude; for a circle, then the radius; for a polygon, repeated for each vertex
  * @param enclosingCircle a circle around a polygon that varies by row, which lets a join on it use a neighbor search
  */
 public record Geometry(
         Shape shape,
-        String frame,
+        CoordinateSystem system,
         List<Scalar> components,
         @Nullable Geometry enclosingCircle) {
     private static final int MAXIMUM_ENCLOSED_VERTICES = 16;
@@ -38,12 +38,12 @@ public record Geometry(
         POLYGON
     }
 
-    Geometry(Shape shape, String frame, List<Scalar> components) {
-        this(shape, frame, components, null);
+    Geometry(Shape shape, CoordinateSystem system, List<Scalar> components) {
+        this(shape, system, components, null);
     }
 
     /** Returns the polygon whose great-circle sides cross the box's arms at right angles at their ends. */
-    static Geometry createBox(String frame, Scalar ra, Scalar dec, Scalar width, Scalar height) {
+    static Geometry createBox(CoordinateSystem system, Scalar ra, Scalar dec, Scalar width, Scalar height) {
         Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
         Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
         List<Scalar> vertices = new ArrayList<>();
@@ -63,19 +63,19 @@ public record Geometry(
             vertices.add(apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
         }
         if (Scalars.getColumns(ra).isEmpty() && Scalars.getColumns(dec).isEmpty()) {
-            return new Geometry(Shape.POLYGON, frame, vertices);
+            return new Geometry(Shape.POLYGON, system, vertices);
         }
         // Half of the sum of the sides reaches every corner; the excess covers rounding.
         Scalar sides = apply(Function.ADD, apply(Function.ABS, width), apply(Function.ABS, height));
         Scalar radius = apply(Function.MULTIPLY, sides, Constant.of(0.501));
         return new Geometry(
-                Shape.POLYGON, frame, vertices, new Geometry(Shape.CIRCLE, frame, List.of(ra, dec, radius)));
+                Shape.POLYGON, system, vertices, new Geometry(Shape.CIRCLE, system, List.of(ra, dec, radius)));
     }
 
-    static Geometry createPolygon(String frame, List<Scalar> vertices) {
+    static Geometry createPolygon(CoordinateSystem system, List<Scalar> vertices) {
         if (vertices.size() > 2 * MAXIMUM_ENCLOSED_VERTICES
                 || vertices.stream().allMatch(value -> Scalars.getColumns(value).isEmpty())) {
-            return new Geometry(Shape.POLYGON, frame, vertices);
+            return new Geometry(Shape.POLYGON, system, vertices);
         }
         // Every vertex is within half of the perimeter of the first. A circle smaller than a hemisphere is convex, so
         // it also holds the interior.
@@ -97,22 +97,47 @@ public record Geometry(
                 apply(Function.MULTIPLY, perimeter, Constant.of(0.501)));
         return new Geometry(
                 Shape.POLYGON,
-                frame,
+                system,
                 vertices,
-                new Geometry(Shape.CIRCLE, frame, List.of(vertices.get(0), vertices.get(1), radius)));
+                new Geometry(Shape.CIRCLE, system, List.of(vertices.get(0), vertices.get(1), radius)));
     }
 
     boolean hasLayoutOf(Geometry other) {
-        return shape == other.shape && frame.equals(other.frame) && components.size() == other.components.size();
+        return shape == other.shape && components.size() == other.components.size();
     }
 
     Geometry computeCentroid() {
         return new Geometry(
-                Shape.POINT, frame, shape == Shape.POLYGON ? PolygonCentroid.computePosition(components) : getCenter());
+                Shape.POINT,
+                system,
+                shape == Shape.POLYGON ? PolygonCentroid.computePosition(components) : getCenter());
+    }
+
+    /** Returns the same coordinates, interpreted in {@code newSystem}. */
+    Geometry withSystem(CoordinateSystem newSystem) {
+        return new Geometry(
+                shape, newSystem, components, enclosingCircle == null ? null : enclosingCircle.withSystem(newSystem));
+    }
+
+    /** Returns the same region of the sky, with coordinates in {@code target}. */
+    Geometry convertTo(SkyFrame target) {
+        List<Scalar> converted = new ArrayList<>();
+        for (int index = 0; index + 1 < components.size(); index += 2) {
+            converted.addAll(
+                    FrameConversion.convertPosition(components.subList(index, index + 2), system.frame(), target));
+        }
+        if (shape == Shape.CIRCLE) {
+            converted.add(getRadius());
+        }
+        return new Geometry(
+                shape,
+                new CoordinateSystem(target, system.origin()),
+                converted,
+                enclosingCircle == null ? null : enclosingCircle.convertTo(target));
     }
 
     Geometry mapComponents(UnaryOperator<Scalar> transform) {
-        return new Geometry(shape, frame, components.stream().map(transform).toList());
+        return new Geometry(shape, system, components.stream().map(transform).toList());
     }
 
     /** Returns the DALI text form: the components, separated by spaces. */

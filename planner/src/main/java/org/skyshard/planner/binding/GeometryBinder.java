@@ -2,11 +2,13 @@ package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
@@ -19,6 +21,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Determinism;
@@ -39,10 +42,9 @@ final class GeometryBinder {
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
     private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON");
-    private static final Set<String> EQUATORIAL_FRAMES = Set.of("ICRS", "FK5", "J2000");
 
     private static final Pattern REGION_PATTERN =
-            Pattern.compile("(?is)(POSITION|POINT|CIRCLE|BOX|POLYGON)\\s+((?:[a-z]\\w*\\s+){0,3})([-+.\\d].*)");
+            Pattern.compile("(?is)(POSITION|POINT|CIRCLE|BOX|POLYGON)\\s+((?:[a-z][\\w.]*\\s+){0,4})([-+.\\d].*)");
 
     private final ExpressionBinder expressions;
 
@@ -76,20 +78,36 @@ final class GeometryBinder {
         Coercions.checkArgumentCount(name, call.operandCount(), binary ? 2 : 1, binary ? 2 : 1);
         Geometry first = requireGeometry(name, call.operand(0));
         Geometry second = binary ? requireGeometry(name, call.operand(1)) : first;
-        if (!first.frame().isEmpty()
-                && !second.frame().isEmpty()
-                && !first.frame().equals(second.frame())) {
-            throw new InvalidCallException(name + " does not convert between the coordinate systems " + first.frame()
-                    + " and " + second.frame() + "; use GALACTIC_LONGITUDE and GALACTIC_LATITUDE");
+        if (binary) {
+            first = first.withSystem(first.system().resolveAgainst(second.system()));
+            second = second.withSystem(second.system().resolveAgainst(first.system()));
+            SkyFrame frame = FrameConversion.chooseCommonFrame(first, second);
+            first = first.convertTo(frame);
+            second = second.convertTo(frame);
+        } else if (name.startsWith("COORD")) {
+            checkSingleFrame(name, first.system());
         }
         return switch (name) {
             case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testWithin(second));
             case "INTERSECTS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testIntersects(second));
             case "DISTANCE" -> requirePoint(name, first).computeDistance(requirePoint(name, second));
             case "AREA" -> first.computeArea();
-            case "COORDSYS" -> Constant.of(first.frame().isEmpty() ? "ICRS" : first.frame());
+            case "COORDSYS" -> Constant.of(first.system().frame().name());
             default -> requirePoint(name, first).components().get(name.equals("COORD1") ? 0 : 1);
         };
+    }
+
+    /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the query names the point's frame. */
+    static List<Scalar> getIndexedPosition(String name, Geometry point) {
+        return requirePoint(name, point.system().isExplicit() ? point.convertTo(SkyFrame.ICRS) : point)
+                .components();
+    }
+
+    private static void checkSingleFrame(String name, CoordinateSystem system) {
+        if (system.origin() == CoordinateSystem.Origin.MIXED) {
+            throw new InvalidCallException(
+                    name + " needs one coordinate system, but the results of the CASE have several");
+        }
     }
 
     /** Returns the geometry that a constructor call or a column reference denotes, or null for any other node. */
@@ -102,6 +120,14 @@ final class GeometryBinder {
         if (node.getKind() == SqlKind.CAST
                 && ((SqlCall) node).operand(1) instanceof SqlDataTypeSpec type
                 && CAST_TARGETS.contains(type.getTypeName().toString().toUpperCase(Locale.ROOT))) {
+            Geometry operand = findGeometry(((SqlCall) node).operand(0));
+            if (operand != null
+                    && operand.shape()
+                            .name()
+                            .equalsIgnoreCase(type.getTypeName().toString())) {
+                // The text would lose the coordinate system.
+                return operand;
+            }
             Scalar text = Coercions.requireType(
                     "CAST to a geometry", expressions.bind(((SqlCall) node).operand(0)), ValueType.VARCHAR);
             return parseRegion(Scalars.apply(Function.CONCAT, Constant.of(type.getTypeName() + " "), text));
@@ -152,7 +178,7 @@ final class GeometryBinder {
                 ExpressionBinder.getFunctionName(item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item));
     }
 
-    /** Returns null unless every result is NULL or a geometry, all with the same shape, size and coordinate system. */
+    /** Returns null unless every result is NULL or a geometry, all with the same shape and size. */
     private @Nullable Geometry findConditionalGeometry(SqlCase conditional) {
         List<@Nullable Geometry> results = new ArrayList<>();
         Geometry first = null;
@@ -170,6 +196,16 @@ final class GeometryBinder {
         if (first == null) {
             return null;
         }
+        List<Geometry> geometries = results.stream().filter(Objects::nonNull).toList();
+        CoordinateSystem preferred = findPreferredSystem(geometries);
+        CoordinateSystem system = geometries.stream()
+                        .allMatch(result ->
+                                result.system().resolveAgainst(preferred).frame() == preferred.frame())
+                ? preferred
+                : new CoordinateSystem(SkyFrame.ICRS, CoordinateSystem.Origin.MIXED);
+        results.replaceAll(result -> result == null
+                ? null
+                : result.withSystem(result.system().resolveAgainst(preferred)).convertTo(system.frame()));
         List<Scalar> components = new ArrayList<>();
         for (int component = 0; component < first.components().size(); component++) {
             List<Scalar> arguments = new ArrayList<>();
@@ -186,7 +222,14 @@ final class GeometryBinder {
             }
             components.add(new Call(Function.CASE, ValueType.DOUBLE, arguments));
         }
-        return new Geometry(first.shape(), first.frame(), components);
+        return new Geometry(first.shape(), system, components);
+    }
+
+    /** Returns the first of the most explicitly given systems. */
+    private static CoordinateSystem findPreferredSystem(List<Geometry> geometries) {
+        return geometries.stream()
+                .map(Geometry::system)
+                .reduce(CoordinateSystem.DEFAULT, BinaryOperator.maxBy(Comparator.comparing(CoordinateSystem::origin)));
     }
 
     private Geometry requireGeometry(String name, SqlNode node) {
@@ -215,21 +258,34 @@ final class GeometryBinder {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);
             return parseRegion(expressions.bind(operands.getFirst()));
         }
-        String frame = "";
+        CoordinateSystem declared = CoordinateSystem.DEFAULT;
         List<Scalar> numbers = new ArrayList<>();
+        // The system of the position that starts at each index of numbers, for a point and for a pair of columns.
+        List<CoordinateSystem> systems = new ArrayList<>();
+        Field previousField = null;
         for (SqlNode operand : operands) {
             Geometry point = findGeometry(operand);
+            Field field = null;
             if (point != null) {
                 numbers.addAll(requirePoint(name, point).components());
-                frame = frame.isEmpty() ? point.frame() : frame;
-                continue;
-            }
-            Scalar value = expressions.bind(operand);
-            if (operand == operands.getFirst() && value instanceof Constant(var _, String system)) {
-                frame = parseFrame(system);
+                systems.addAll(List.of(point.system(), CoordinateSystem.DEFAULT));
             } else {
+                Scalar value = expressions.bind(operand);
+                if (operand == operands.getFirst() && value.type() == ValueType.VARCHAR) {
+                    declared = parseSystem(name, value);
+                    continue;
+                }
+                field = operand instanceof SqlIdentifier identifier ? expressions.findField(identifier) : null;
+                if (previousField != null && field != null) {
+                    checkStoredPosition(name, declared, previousField, field);
+                    systems.set(
+                            systems.size() - 1,
+                            declared.isExplicit() ? declared : CoordinateSystem.inferFromColumns(previousField, field));
+                }
                 numbers.add(value);
+                systems.add(declared);
             }
+            previousField = field;
         }
         boolean hasExtraNumber = switch (name) {
             case "POINT" -> numbers.size() == 3;
@@ -239,12 +295,58 @@ final class GeometryBinder {
         if (hasExtraNumber && numbers.getFirst().type() == Types.NULL) {
             // The coordinate system is NULL.
             numbers.removeFirst();
+            systems.removeFirst();
         }
         numbers.replaceAll(value -> Coercions.toDouble(name, value));
-        return createGeometry(name, frame, numbers);
+        checkNumbers(name, numbers);
+        return createInCommonSystem(name, declared, numbers, systems);
     }
 
-    private static Geometry createGeometry(String name, String frame, List<Scalar> numbers) {
+    private static CoordinateSystem parseSystem(String name, Scalar text) {
+        if (!(Simplifier.simplify(text) instanceof Constant constant)) {
+            throw new InvalidCallException("the coordinate system of " + name + " must be a constant");
+        }
+        return constant.value() instanceof String system ? CoordinateSystem.parse(system) : CoordinateSystem.DEFAULT;
+    }
+
+    private static void checkStoredPosition(String name, CoordinateSystem system, Field longitude, Field latitude) {
+        if (longitude.storedPosition()
+                && latitude.storedPosition()
+                && system.frame() != SkyFrame.ICRS
+                && system.frame() != SkyFrame.FK5) {
+            throw new InvalidCallException(name + " declares the coordinate system " + system.frame()
+                    + " for the ICRS columns " + longitude.getName() + " and " + latitude.getName()
+                    + "; declare ICRS, and functions convert between the systems");
+        }
+    }
+
+    /** Converts each position to the declared system or, without one, to the system that the positions have. */
+    private static Geometry createInCommonSystem(
+            String name, CoordinateSystem declared, List<Scalar> numbers, List<CoordinateSystem> systems) {
+        List<Geometry> points = new ArrayList<>();
+        for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
+            List<Scalar> position = numbers.subList(index, index + 2);
+            SkyFrame computedFrame = FrameConversion.findTargetFrame(position);
+            CoordinateSystem system = systems.get(index);
+            if (system.equals(CoordinateSystem.DEFAULT)) {
+                system = computedFrame == null
+                        ? declared
+                        : new CoordinateSystem(computedFrame, CoordinateSystem.Origin.INFERRED);
+            }
+            points.add(new Geometry(Geometry.Shape.POINT, system, position));
+        }
+        CoordinateSystem common = declared.isExplicit() ? declared : findPreferredSystem(points);
+        List<Scalar> converted = new ArrayList<>();
+        for (Geometry point : points) {
+            converted.addAll(point.withSystem(point.system().resolveAgainst(common))
+                    .convertTo(common.frame())
+                    .components());
+        }
+        converted.addAll(numbers.subList(converted.size(), numbers.size()));
+        return createGeometry(name, common, converted);
+    }
+
+    private static void checkNumbers(String name, List<Scalar> numbers) {
         int count = numbers.size();
         String expected = switch (name) {
             case "POINT" -> count == 2 ? "" : "ra and dec";
@@ -268,11 +370,16 @@ final class GeometryBinder {
                         + " degrees, which must be below 180; use BETWEEN for a coordinate range");
             }
         }
-        return name.equals("BOX")
-                ? Geometry.createBox(frame, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3))
-                : name.equals("POLYGON")
-                        ? Geometry.createPolygon(frame, numbers)
-                        : new Geometry(Geometry.Shape.valueOf(name), frame, numbers);
+    }
+
+    private static Geometry createGeometry(String name, CoordinateSystem system, List<Scalar> numbers) {
+        if (name.equals("BOX")) {
+            checkSingleFrame(name, system);
+            return Geometry.createBox(system, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3));
+        }
+        return name.equals("POLYGON")
+                ? Geometry.createPolygon(system, numbers)
+                : new Geometry(Geometry.Shape.valueOf(name), system, numbers);
     }
 
     /** Reads the STC-S text of one shape: its name, words that give the coordinate system, and its numbers. */
@@ -286,14 +393,8 @@ final class GeometryBinder {
         List<Scalar> numbers = Arrays.stream(matcher.group(3).split("\\s+"))
                 .map(number -> Coercions.convertLiteral(Constant.of(number), ValueType.DOUBLE))
                 .toList();
-        return createGeometry(
-                matcher.group(1).toUpperCase(Locale.ROOT).replace("POSITION", "POINT"),
-                parseFrame(matcher.group(2)),
-                numbers);
-    }
-
-    private static String parseFrame(String system) {
-        String frame = system.strip().toUpperCase(Locale.ROOT).split("\\s+")[0];
-        return EQUATORIAL_FRAMES.contains(frame) ? "ICRS" : frame.startsWith("UNKNOWN") ? "" : frame;
+        String name = matcher.group(1).toUpperCase(Locale.ROOT).replace("POSITION", "POINT");
+        checkNumbers(name, numbers);
+        return createGeometry(name, CoordinateSystem.parse(matcher.group(2)), numbers);
     }
 }

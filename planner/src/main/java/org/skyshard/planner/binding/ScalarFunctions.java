@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
@@ -43,8 +44,10 @@ final class ScalarFunctions {
         defineOnDoubles("LN LOG", Function.LN, 1);
         defineOnDoubles("POWER POW", Function.POWER, 2);
         defineOnDoubles("ATAN2", Function.ATAN2, 2);
-        defineOnDoubles("GALACTIC_LONGITUDE GALACTIC_L", Function.GALACTIC_LONGITUDE, 2);
-        defineOnDoubles("GALACTIC_LATITUDE GALACTIC_B", Function.GALACTIC_LATITUDE, 2);
+        defineCoordinate("GALACTIC_LONGITUDE GALACTIC_L", SkyFrame.GALACTIC, 0);
+        defineCoordinate("GALACTIC_LATITUDE GALACTIC_B", SkyFrame.GALACTIC, 1);
+        defineCoordinate("ECLIPTIC_LONGITUDE", SkyFrame.ECLIPTIC, 0);
+        defineCoordinate("ECLIPTIC_LATITUDE", SkyFrame.ECLIPTIC, 1);
         define("PI", 0, 0, (_, _) -> Constant.of(Math.PI));
         define("ABS", 1, 1, (name, arguments) -> bindArithmetic(name, Function.ABS, arguments));
         define(
@@ -238,6 +241,20 @@ final class ScalarFunctions {
                         arguments.stream()
                                 .map(value -> Coercions.toDouble(name, value))
                                 .toList()));
+    }
+
+    private static void defineCoordinate(String names, SkyFrame frame, int coordinateIndex) {
+        define(
+                names,
+                2,
+                2,
+                (name, arguments) -> FrameConversion.convertPosition(
+                                arguments.stream()
+                                        .map(value -> Coercions.toDouble(name, value))
+                                        .toList(),
+                                SkyFrame.ICRS,
+                                frame)
+                        .get(coordinateIndex));
     }
 
     private static void defineOnStrings(String names, Function function, ValueType type, int argumentCount) {

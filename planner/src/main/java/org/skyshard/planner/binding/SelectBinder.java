@@ -146,7 +146,8 @@ final class SelectBinder {
                     field.schema(),
                     column,
                     geometry == null ? null : geometry.mapComponents(assign),
-                    false));
+                    false,
+                    field.storedPosition()));
         }
         List<Column> visibleColumns = List.copyOf(assignments.keySet());
         Map<Column, Ordering> orderings = new LinkedHashMap<>();

@@ -70,7 +70,10 @@ final class SelectList {
         if (!unit.isEmpty()) {
             ColumnSchema schema = new ColumnSchema(item.name(), Field.getDataType(value), unit, "", "");
             return new Output(
-                    item.name(), value, null, new Field(List.of(), schema, new Column(value.type()), null, false));
+                    item.name(),
+                    value,
+                    null,
+                    new Field(List.of(), schema, new Column(value.type()), null, false, false));
         }
         return new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, null);
     }

@@ -141,7 +141,8 @@ final class TableResolver {
         for (ColumnSchema schema : table.columns()) {
             Column column = new Column(PlanTypes.toValueType(schema.type()));
             indexes.put(column, fields.size());
-            fields.add(new Field(qualifier, schema, column, null, false));
+            boolean isPosition = fields.size() == table.raColumn() || fields.size() == table.decColumn();
+            fields.add(new Field(qualifier, schema, column, null, false, isPosition));
         }
         return new BoundQuery(new Relation.Scan(table, indexes, batches), fields);
     }

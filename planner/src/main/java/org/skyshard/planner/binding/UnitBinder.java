@@ -57,7 +57,13 @@ final class UnitBinder {
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case NAME -> getTargetUnit(call);
-                    case "DISTANCE", "COORD1", "COORD2", "GALACTIC_LONGITUDE", "GALACTIC_LATITUDE" -> "deg";
+                    case "DISTANCE",
+                            "COORD1",
+                            "COORD2",
+                            "GALACTIC_LONGITUDE",
+                            "GALACTIC_LATITUDE",
+                            "ECLIPTIC_LONGITUDE",
+                            "ECLIPTIC_LATITUDE" -> "deg";
                     case "AREA" -> "deg**2";
                     case "ABS",
                             "MIN",

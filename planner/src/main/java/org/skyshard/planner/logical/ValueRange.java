@@ -111,6 +111,8 @@ public record ValueRange(double minimum, double maximum) {
             case CAST -> Types.isInteger(call.type()) ? first.roundOutward() : UNBOUNDED;
             case SIN, COS, SIGN -> enclose(-1, 1);
             case DISTANCE -> enclose(0, 180);
+            case FRAME_LONGITUDE -> enclose(0, 360);
+            case FRAME_LATITUDE -> enclose(-90, 90);
             case RADIANS -> first.multiply(enclose(Math.PI / 180));
             case DEGREES -> first.multiply(enclose(180 / Math.PI));
             case ROUND, TRUNCATE -> last.minimum >= 0 ? first.roundOutward() : UNBOUNDED;
