@@ -59,8 +59,15 @@ final class HttpListener implements AutoCloseable {
         }
     }
 
-    /** Refuses an address beyond loopback unless users authenticate, over TLS here or at a proxy. */
+    /** Refuses a proxy, or an address beyond loopback, unless users authenticate, over TLS here or at the proxy. */
     static void checkAddress(String host, TapConfiguration configuration, boolean hasCredentials) {
+        if (configuration.publicUrl() != null && !hasCredentials) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "refusing to serve public_url " + configuration.publicUrl()
+                            + " without credentials, because every caller of the proxy would be an operator:"
+                            + " set users or oidc in the HTTP configuration file, and allow_anonymous for public queries");
+        }
         try {
             if (InetAddress.getByName(host).isLoopbackAddress()) {
                 return;

@@ -193,6 +193,28 @@ class AuthenticationTest extends ServerFixture {
     }
 
     @Test
+    void refusesAPublicUrlWithoutCredentials() throws Exception {
+        String publicUrl = "public_url: https://archive.example.org\n";
+        for (String accounts : List.of("", "users: []", "users:", "oidc:", "allow_anonymous: true")) {
+            assertThatThrownBy(() -> startServer(publicUrl + accounts))
+                    .hasMessageContaining("public_url https://archive.example.org without credentials");
+        }
+        startServer(publicUrl + USERS + "allow_anonymous: true");
+        assertThat(client.fetchRows("one")).hasSize(1);
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> client.getText("/admin/counters"));
+    }
+
+    @Test
+    void refusesProxiedRequestsWithoutCredentials() throws Exception {
+        startServer(null);
+        for (String header : List.of("Forwarded", "X-Forwarded-For", "X-Real-IP")) {
+            HttpResponse<String> response = sendPost("/tap/async", "QUERY=one", header, "192.0.2.1");
+            assertThat(response.statusCode()).isEqualTo(403);
+            assertThat(response.body()).contains("through a proxy (header " + header);
+        }
+    }
+
+    @Test
     void refusesBrowserRequestsFromOtherSites() throws Exception {
         startServer(null);
         assertThat(sendPost("/tap/async", "QUERY=one", "Sec-Fetch-Site", "cross-site")

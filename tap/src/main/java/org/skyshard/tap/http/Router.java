@@ -121,7 +121,7 @@ public final class Router extends Handler.Abstract {
         if (access == Access.PUBLIC) {
             return;
         }
-        BrowserGuard.checkRequest(call, authenticator.hasCredentials(), settings.publicUrl());
+        BrowserGuard.checkRequest(call, authenticator.hasCredentials());
         call.setUser(authenticator.authenticateUser(call.getHeader("Authorization")));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
