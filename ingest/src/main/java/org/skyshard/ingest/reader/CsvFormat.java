@@ -30,7 +30,7 @@ final class CsvFormat implements TableFormat {
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
-        CsvHeader header = CsvHeader.detectHeader(file);
+        CsvHeader header = CsvHeaderDetector.detectHeader(file);
         CsvSplitter splitter = new CsvSplitter(file, splitBytes);
         try (CsvRows rows = new CsvRows(file, header, splitter, true)) {
             List<String> names = rows.getNames();
@@ -81,7 +81,7 @@ final class CsvFormat implements TableFormat {
             throws IOException {
         try (CsvRows rows = new CsvRows(
                 file,
-                CsvHeader.detectHeader(file),
+                CsvHeaderDetector.detectHeader(file),
                 file.openRange(split.startByte(), split.endByte()),
                 split.startByte() == 0)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);

@@ -1,8 +1,11 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.Reader;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -10,32 +13,51 @@ import java.util.List;
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
 record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
     /** A lenient reader accepts stray quotes, which reading with the wrong delimiter produces. */
-    static CsvReader<CsvRow> createReader(Reader text, char delimiter, boolean isLenient) {
+    static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter, boolean isLenient) {
         return CsvReader.builder()
-                .fieldSeparator(delimiter)
+                .fieldSeparator(delimiter.getCharacter())
+                .commentStrategy(delimiter == Delimiter.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
-                .build(new Handler(), text);
+                .build(new Handler(delimiter), text);
+    }
+
+    static CsvRow parseLine(long lineNumber, String line, Delimiter delimiter) {
+        return createReader(new StringReader(line), delimiter, true).stream()
+                .findFirst()
+                .map(row -> new CsvRow(lineNumber, row.fields, row.quoted))
+                .orElseGet(() -> new CsvRow(lineNumber, List.of(""), new BitSet()));
+    }
+
+    /** Returns an empty string beyond the last field. */
+    String getField(int index) {
+        return index < fields.size() ? fields.get(index) : "";
     }
 
     int getPopulatedCount() {
         return (int) fields.stream().filter(field -> !field.isEmpty()).count();
     }
 
-    boolean isComment() {
+    /** Ignores empty fields. */
+    boolean hasDistinctFields() {
+        return fields.stream().filter(field -> !field.isEmpty()).distinct().count() == getPopulatedCount();
+    }
+
+    boolean startsWithHash() {
         return !quoted.get(0) && fields.getFirst().startsWith("#");
     }
 
-    /** Returns whether the row has too many numbers to be a header or a title. */
-    boolean isData() {
-        long numberCount = fields.stream().filter(TextValues::isNumber).count();
-        return numberCount > 0 && 2 * numberCount >= getPopulatedCount();
-    }
-
     private static final class Handler extends AbstractBaseCsvCallbackHandler<CsvRow> {
+        private static final Splitter TAB_SPLITTER = Splitter.on('\t').omitEmptyStrings();
+
+        private final Delimiter delimiter;
         private List<String> fields = new ArrayList<>();
         private BitSet quotedFields = new BitSet();
+
+        Handler(Delimiter delimiter) {
+            this.delimiter = delimiter;
+        }
 
         @Override
         protected void handleBegin(long lineNumber) {
@@ -45,21 +67,20 @@ record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
 
         @Override
         protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
-            String field = new String(buffer, offset, length);
+            String field = length == 0 ? "" : new String(buffer, offset, length);
             if (quoted) {
-                quotedFields.set(index);
+                quotedFields.set(fields.size());
+                fields.add(field);
+            } else if (delimiter == Delimiter.WHITESPACE) {
+                TAB_SPLITTER.split(field).forEach(fields::add);
+            } else if (delimiter != Delimiter.SPACES || length > 0) {
+                fields.add(field.strip());
             }
-            fields.add(quoted ? field : field.strip());
-        }
-
-        @Override
-        protected void handleEmpty() {
-            fields.add("");
         }
 
         @Override
         protected CsvRow buildRecord() {
-            return new CsvRow(getStartingLineNumber(), fields, quotedFields);
+            return new CsvRow(getStartingLineNumber(), fields.isEmpty() ? List.of("") : fields, quotedFields);
         }
     }
 }

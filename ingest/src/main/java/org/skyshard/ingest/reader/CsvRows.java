@@ -5,24 +5,26 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
 
 /** The data rows of a delimited text file, without comments, empty rows and repetitions of the header. */
 final class CsvRows implements AutoCloseable {
     /** A last line that is appended to the text. The parser accepts an unclosed quote, which then consumes this line. */
     private static final String END_MARKER = "\uFFFF";
 
+    private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#N/A|#[A-Z/0]+[!?]|###+");
+
     private final TableFile file;
     private final CsvHeader header;
-    private final long lineOffset;
     private final BufferedReader text;
     private final CsvReader<CsvRow> reader;
     private final Iterator<CsvRow> rows;
-    private final List<String> names = new ArrayList<>();
+    private final List<String> names;
 
     CsvRows(TableFile file, CsvHeader header) throws IOException {
         this(file, header, file.openStream(), true);
@@ -30,23 +32,12 @@ final class CsvRows implements AutoCloseable {
 
     /** Takes ownership of {@code bytes}, which start either at the start of the file or at a data row. */
     CsvRows(TableFile file, CsvHeader header, InputStream bytes, boolean isFileStart) throws IOException {
-        lineOffset = isFileStart ? header.names().lineNumber() - 1 : header.lastLineNumber();
         this.file = file;
         this.header = header;
-        List<String> fields = header.names().fields();
-        int columnCount = fields.size();
-        while (columnCount > 1 && fields.get(columnCount - 1).isEmpty()) {
-            columnCount--;
-        }
-        for (int column = 0; column < columnCount; column++) {
-            String name = fields.get(column)
-                    .substring(column == 0 && header.names().isComment() ? 1 : 0)
-                    .strip();
-            names.add(name.isEmpty() ? "col" + (column + 1) : name);
-        }
-        // The lines before the header are skipped as text, because they need not be valid CSV.
+        names = header.getColumnNames();
+        // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));
-        for (long line = 1; isFileStart && line < header.names().lineNumber(); line++) {
+        for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
             text.readLine();
         }
         reader = CsvRow.createReader(
@@ -60,7 +51,7 @@ final class CsvRows implements AutoCloseable {
 
     /** Returns the line in the file, if the rows were read from its start. */
     long getLineNumber(CsvRow row) {
-        return lineOffset + row.lineNumber();
+        return header.lastLineNumber() + row.lineNumber();
     }
 
     /** Returns the next row, which has a field for each name, or null at the end. */
@@ -76,13 +67,7 @@ final class CsvRows implements AutoCloseable {
                 }
                 throw file.createError("line " + lineNumber + " has a quote that is never closed");
             }
-            if (lineNumber <= header.lastLineNumber()
-                    || fields.getFirst().isEmpty()
-                            && row.getPopulatedCount() == 0
-                            && row.quoted().isEmpty()
-                    || row.isComment()
-                            && fields.size() != header.names().fields().size()
-                    || fields.size() > 1 && fields.equals(header.names().fields())) {
+            if (isSkipped(row)) {
                 continue;
             }
             if (fields.size() != names.size()
@@ -95,6 +80,23 @@ final class CsvRows implements AutoCloseable {
             return row;
         }
         return null;
+    }
+
+    private boolean isSkipped(CsvRow row) {
+        List<String> fields = row.fields();
+        boolean isComplete = fields.size() == header.names().fields().size();
+        if (row.startsWithHash()) {
+            return !isComplete
+                    || header.skippedRows() == SkippedRows.COMMENTED
+                            && !SPREADSHEET_ERROR.matcher(fields.getFirst()).matches();
+        }
+        if (header.skippedRows() == SkippedRows.NONE && isComplete && fields.size() > 1) {
+            return false;
+        }
+        return fields.getFirst().isEmpty()
+                        && row.getPopulatedCount() == 0
+                        && row.quoted().isEmpty()
+                || fields.size() > 1 && fields.equals(header.names().fields());
     }
 
     @Override

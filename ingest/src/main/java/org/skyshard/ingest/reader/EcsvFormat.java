@@ -24,7 +24,7 @@ final class EcsvFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         EcsvMeta header = readHeader(file);
         long rowCount = 0;
-        try (CsvRows rows = new CsvRows(file, CsvHeader.findFirstRow(file, header.getDelimiter()))) {
+        try (CsvRows rows = new CsvRows(file, findNames(file, header))) {
             while (rows.readRow() != null) {
                 rowCount++;
             }
@@ -40,8 +40,7 @@ final class EcsvFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        try (CsvRows rows =
-                new CsvRows(file, CsvHeader.findFirstRow(file, readHeader(file).getDelimiter()))) {
+        try (CsvRows rows = new CsvRows(file, findNames(file, readHeader(file)))) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
@@ -52,6 +51,25 @@ final class EcsvFormat implements TableFormat {
             }
             collector.flush();
         }
+    }
+
+    /** The names are in the first line that is not a comment. */
+    private static CsvHeader findNames(TableFile file, EcsvMeta header) throws IOException {
+        Delimiter delimiter = header.getDelimiter() == ',' ? Delimiter.COMMA : Delimiter.SPACES;
+        try (BufferedReader text = new BufferedReader(file.openText())) {
+            long lineNumber = 1;
+            for (String line; (line = text.readLine()) != null; lineNumber++) {
+                if (!line.isBlank() && !line.startsWith("#")) {
+                    return new CsvHeader(
+                            delimiter,
+                            CsvRow.parseLine(lineNumber, line, delimiter),
+                            List.of(),
+                            lineNumber,
+                            CsvHeader.SkippedRows.NONE);
+                }
+            }
+        }
+        throw file.createError("the file has no header with column names");
     }
 
     private static EcsvMeta readHeader(TableFile file) throws IOException {

@@ -2,7 +2,10 @@ package org.skyshard.ingest.reader;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,6 +35,8 @@ final class TextValues {
     private static final int LONGEST_NULL_SPELLING = 4;
     private static final int MAXIMUM_DECIMAL_DIGITS = 38;
     private static final int SAFE_LONG_DIGITS = 18;
+    private static final int SAFE_DOUBLE_DIGITS = 15;
+    private static final int MAXIMUM_DOUBLE_LENGTH = 400;
     private static final DateTimeFormatter TIMESTAMP_FORMAT = new DateTimeFormatterBuilder()
             .append(DateTimeFormatter.ISO_LOCAL_DATE)
             .optionalStart()
@@ -113,6 +118,29 @@ final class TextValues {
             return isExponent && digitCount > 0 && start < text.length() && skipDigits(text, start) == text.length();
         }
         return digitCount > 0;
+    }
+
+    /** Returns whether an integer is padded like an identifier, such as 007, or is the -00 degrees of an angle. */
+    static boolean hasSignificantZeros(String integer) {
+        return integer.length() > 1 && integer.charAt(0) == '0' || integer.equals("-00");
+    }
+
+    /**
+     * Returns whether a DOUBLE changes a number that has more than 15 digits before its decimal point. Other numbers are
+     * measurements, whose last digits may be rounded. Requires {@link #isNumber} or {@link #isInfinity}.
+     */
+    static boolean losesDigitsAsDouble(String number) {
+        int start = skipSign(number, 0);
+        if (skipDigits(number, start) - start <= SAFE_DOUBLE_DIGITS) {
+            return false;
+        }
+        double rounded = parseNumber(number, DataType.DOUBLE);
+        if (number.length() > MAXIMUM_DOUBLE_LENGTH || Double.isInfinite(rounded)) {
+            return true;
+        }
+        BigDecimal exact = new BigDecimal(normalizeExponent(number)).stripTrailingZeros();
+        MathContext precision = new MathContext(exact.precision(), RoundingMode.HALF_EVEN);
+        return new BigDecimal(rounded, precision).compareTo(exact) != 0;
     }
 
     static boolean isInfinity(String text) {

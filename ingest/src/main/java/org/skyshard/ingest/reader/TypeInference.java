@@ -22,11 +22,14 @@ final class TypeInference {
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
     private @Nullable MalformedValue groupedNumber;
+    private @Nullable MalformedValue paddedInteger;
+    private @Nullable MalformedValue longNumber;
     private boolean hasDecimalComma;
     private boolean hasNullWord;
     private boolean hasText;
     private boolean isWhole = true;
     private boolean exceedsDouble;
+    private boolean hasQuotedIdentifier;
 
     void add(long row, String field, boolean isQuoted) {
         if (hasText && detector.isText()) {
@@ -58,9 +61,31 @@ final class TypeInference {
             type = isCommaNumber ? DataType.DOUBLE : type;
         }
         commaType = widen(commaType, type);
+        if (type == DataType.BIGINT || type == DataType.DOUBLE || type == DataType.DECIMAL) {
+            checkDigits(row, field, type, isQuoted);
+        }
         if (!detector.isText()) {
             detector.addValue(row, field, type, isQuoted);
         }
+    }
+
+    /** Records the first number whose zeros every numeric type drops, and the first that a DOUBLE rounds. */
+    private void checkDigits(long row, String field, DataType type, boolean isQuoted) {
+        if (paddedInteger == null && type != DataType.DOUBLE && TextValues.hasSignificantZeros(field)) {
+            paddedInteger = describeIdentifier(row, field, "its leading zeros");
+            hasQuotedIdentifier |= isQuoted;
+        }
+        if (longNumber == null && TextValues.losesDigitsAsDouble(field.replace(',', '.'))) {
+            longNumber = describeIdentifier(row, field, "digits");
+            hasQuotedIdentifier |= isQuoted;
+        }
+    }
+
+    private static MalformedValue describeIdentifier(long row, String field, String loss) {
+        return new MalformedValue(
+                row,
+                ValueConverter.quoteValue(field) + " would lose " + loss
+                        + " in a DOUBLE column; quote it to make the column text");
     }
 
     /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
@@ -77,16 +102,26 @@ final class TypeInference {
     /** Returns null if the column has only NULLs. */
     @Nullable
     DataType getType(boolean decimalComma) {
-        if (pointType == DataType.DOUBLE && isWhole && exceedsDouble) {
+        DataType type = getValueType(decimalComma);
+        return paddedInteger != null || longNumber != null && type == DataType.DOUBLE ? DataType.VARCHAR : type;
+    }
+
+    /** Returns the type without regard to the digits that it would drop. */
+    private @Nullable DataType getValueType(boolean decimalComma) {
+        if (pointType == DataType.DOUBLE && isWhole && (exceedsDouble || longNumber != null)) {
             return DataType.BIGINT;
         }
         return decimalComma ? commaType : pointType;
     }
 
-    /** Returns the value that makes a column of numbers or dates VARCHAR, or null. */
+    /** Returns the value that makes a column of measurements or dates VARCHAR, or null. */
     @Nullable
     MalformedValue findMalformedValue(boolean decimalComma) {
-        if (getType(decimalComma) != DataType.VARCHAR) {
+        DataType type = getValueType(decimalComma);
+        if (type == DataType.DOUBLE && !hasQuotedIdentifier) {
+            return paddedInteger != null ? paddedInteger : longNumber;
+        }
+        if (type != DataType.VARCHAR) {
             return null;
         }
         return hasText ? detector.findMalformedValue() : groupedNumber;

@@ -67,6 +67,44 @@ class CsvFormatTest {
         assertThat(getRows(table)).isEqualTo(ROWS);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            ,name~0,M31~1,M33 => [col1, name] [[0, M31], [1, M33]]
+            ,name~a,M31~b,M33 => [col1, name] [[a, M31], [b, M33]]
+            ,,name~a,1,M31~a,2,M33 => [col1, col2, name] [[a, 1, M31], [a, 2, M33]]
+            "","name"~"1","M31"~"2","M33" => [col1, name] [[1, M31], [2, M33]]
+            ,0,1~0,1.5,2.5 => [col1, 0, 1] [[0, 1.5, 2.5]]
+            ` name mag~0 M31 ~1 M33 5.5` => [col1, name, mag] [[0, M31, null], [1, M33, 5.5]]
+            ,Targets,~id,ra,dec~1,10.5,-5.5 => [id, ra, dec] [[1, 10.5, -5.5]]
+            Targets, second run~ra,dec~10.5,-5.5 => [ra, dec] [[10.5, -5.5]]
+            2024-01-31~a,b,c~1,10.5,-5.5 => [a, b, c] [[1, 10.5, -5.5]]
+            name,3.6,4.5~M31,1.5,2.5 => [name, 3.6, 4.5] [[M31, 1.5, 2.5]]
+            star,"3.6"~Vega,1.5 => [star, 3.6] [[Vega, 1.5]]
+            id,x~1,1.5~#2,2.5~#N/A,3.5 => [id, x] [[1, 1.5], [null, 3.5]]
+            tag,x~#a,1.5~b,2.5 => [tag, x] [[#a, 1.5], [b, 2.5]]
+            `#a,b,c,d~1,,,~2,3,4,5` => [a, b, c, d] [[1, null, null, null], [2, 3, 4, 5]]
+            `#a,b,c~x,y,1~z,w,2` => [a, b, c] [[x, y, 1], [z, w, 2]]
+            `# id ra dec~1 10.5 -5.5~2 20.25 6.5` => [id, ra, dec] [[1, 10.5, -5.5], [2, 20.25, 6.5]]
+            `# my own list~#x   y   z~# deg deg mag~#~  1\t 2  3 ~# bad "row~4 5 6` => [x, y, z] [[1, 2, 3], [4, 5, 6]]
+            `# id ra dec~# my own list~1\t10.5\t-5.5` => [id, ra, dec] [[1, 10.5, -5.5]]
+            `# name type~M31 galaxy~M42 nebula` => [name, type] [[M31, galaxy], [M42, nebula]]
+            `# my list~name type~M31 galaxy` => [name, type] [[M31, galaxy]]
+            `# a b c~M31 00:42:44 +41:16:09` => [a, b, c] [[M31, 00:42:44, +41:16:09]]
+            `# name~M31~M33` => [name] [[M31], [M33]]
+            `# id ra dec` => [id, ra, dec] []
+            `#  1 NUMBER Running number~#  2 FLUX Flux [count]~#  4 X~1 2.5 3.5 4` => [NUMBER, FLUX, FLUX_1, X] [[1, 2.5, 3.5, 4]]
+            Targets of run 2~name  ra~"NGC 224"  10.5~M33  "" => [name, ra] [[NGC 224, 10.5], [M33, null]]
+            name~Alpha Cen~NGC 224~NGC 598 => [name] [[Alpha Cen], [NGC 224], [NGC 598]]
+            Object Name~NGC 224~NGC 598 => [Object Name] [[NGC 224], [NGC 598]]
+            a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
+            a,b~"007","9007199254740993"~1.5,1.5 => [a, b] [[007, 9007199254740993], [1.5, 1.5]]
+            a,b~9007199254740993,1000000000000000000000000000000~2.0,1.5 => [a, b] [[9007199254740993, 1.0E30], [2, 1.5]]
+            """)
+    void readsTheHeaderAndEveryRow(String text, String expected) throws IOException {
+        TableFiles.Table table = readTable(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
+        assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);
+    }
+
     @Test
     void readsUtf16AndGzip() throws IOException {
         assertThat(getRows(readTable(CLEAN.getBytes(StandardCharsets.UTF_16)))).isEqualTo(ROWS);
@@ -118,6 +156,20 @@ class CsvFormatTest {
             value = {
                 "a,b~1,2~3~4,5 | t: line 3 has 1 fields, but the header at line 1 has 2",
                 "1.5,2.5~3.5,4.5 | t: line 1 holds values, but must be a header",
+                "0,M31~1,M33 | t: line 1 holds values, but must be a header",
+                "M31,1,2~M33,3,4 | t: line 1 holds values, but must be a header",
+                "name~0,M31~1,M33 | t: line 2 holds values, but must be a header",
+                "1 10.5 -5.5~2 20.25 6.5 | t: line 1 holds values, but must be a header",
+                "`# name ra dec~NGC 224 10.5 41.2~NGC 598 23.4 30.6` | t: line 2 holds values, but must be a header",
+                "`# id ra dec~1 10.5 -5.5~2 20.25~3 1.5 2.5` | t: line 3 has 2 fields, but the header at line 1 has 3",
+                "name mag~M31 3.4~NGC 598 5.7~M32 8.1 | t: line 3 has 3 fields, but the header at line 1 has 2",
+                "`# a b~x y~z w` | t: the column names may be in the comment at line 1 or at line 2",
+                "a~9007199254740993~1.5 | t, row 1, column a: '9007199254740993' would lose digits",
+                "a~1.5~-18446744073709551615 | t, row 2, column a: '-18446744073709551615' would lose digits",
+                "a~9007199254740993.0~inf | t, row 1, column a: '9007199254740993.0' would lose digits",
+                "a;b~1;9007199254740993~2;1,5 | t, row 1, column b: '9007199254740993' would lose digits",
+                "a~1234567890123456789012345678901234567891 | t, row 1, column a: '123456789012345678901234567890123",
+                "a~007~1.5 | t, row 1, column a: '007' would lose its leading zeros",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

@@ -7,7 +7,8 @@ import org.skyshard.common.SkyshardException;
 
 /** Keeps other web sites from using a browser's cached credentials, and remote callers from a server without any. */
 final class BrowserGuard {
-    private static final List<String> PROXY_HEADERS = List.of("Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP", "Via");
+    private static final List<String> PROXY_HEADERS =
+            List.of("Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP", "Via");
 
     private BrowserGuard() {}
 
@@ -24,14 +25,13 @@ final class BrowserGuard {
             if (call.getHeader(header) != null) {
                 throw new SkyshardException(
                         ErrorCode.FORBIDDEN,
-                        "a request through a proxy (header " + header + ") is not allowed without credentials: set users or oidc in the HTTP configuration file");
+                        "a request through a proxy (header " + header
+                                + ") is not allowed without credentials: set users or oidc in the HTTP configuration file");
             }
         }
         // A foreign host name that resolves to loopback would make its pages same-origin (DNS rebinding).
         String host = call.getHost();
-        if (!host.equals("127.0.0.1")
-                && !host.equalsIgnoreCase("localhost")
-                && !InetAddresses.isUriInetAddress(host)) {
+        if (!host.equals("127.0.0.1") && !host.equalsIgnoreCase("localhost") && !InetAddresses.isUriInetAddress(host)) {
             throw new SkyshardException(
                     ErrorCode.FORBIDDEN,
                     "host name " + host + " is not allowed without credentials: use localhost, or set users or oidc");

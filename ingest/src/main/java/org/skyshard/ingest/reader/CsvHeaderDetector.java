@@ -1,0 +1,228 @@
+package org.skyshard.ingest.reader;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
+
+/** Finds the header of a text file with each delimiter, and selects the delimiter that explains the most rows. */
+final class CsvHeaderDetector {
+    /**
+     * @param matchingRowCount the sampled rows with as many fields as the header
+     * @param problem why the file cannot be read with this header
+     */
+    private record Candidate(
+            CsvHeader header,
+            long matchingRowCount,
+            @Nullable String problem) {
+        int getFieldCount() {
+            return header.names().fields().size();
+        }
+    }
+
+    private static final int SAMPLE_CHARACTERS = 1 << 20;
+    /** A delimiter that splits only the values, such as a decimal comma, has a problem and so ranks low. */
+    private static final Comparator<Candidate> RANKING = Comparator.<Candidate, Boolean>comparing(
+                    candidate -> candidate.getFieldCount() > 1)
+            .thenComparing(candidate -> candidate.problem() == null)
+            .thenComparingLong(Candidate::matchingRowCount)
+            .thenComparing(candidate -> !candidate.header().delimiter().isSpace())
+            .thenComparing(candidate -> candidate.header().delimiter() != Delimiter.SINGLE_SPACE)
+            .thenComparingInt(Candidate::getFieldCount);
+
+    private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|]");
+    /** The name of a single column of designations such as NGC 224. */
+    private static final Pattern TWO_WORD_NAME =
+            Pattern.compile("(?i)(object|target|source|star|galaxy|common|main) (name|id)");
+
+    private final Delimiter delimiter;
+    private final CsvSample sample;
+    private final List<CsvRow> rows;
+    /** The number of lines before the sample. */
+    private final long lineOffset;
+
+    private CsvHeaderDetector(String text, long lineOffset, Delimiter delimiter) {
+        this.delimiter = delimiter;
+        this.lineOffset = lineOffset;
+        sample = new CsvSample(text, delimiter);
+        rows = sample.getRows();
+    }
+
+    static CsvHeader detectHeader(TableFile file) throws IOException {
+        LeadingComments comments = new LeadingComments();
+        StringBuilder lines = new StringBuilder();
+        long lineOffset = readSample(file, comments, lines);
+        String text = lines.toString();
+        if (text.indexOf(0) >= 0) {
+            throw file.createError("the file holds NUL bytes, and is not Parquet, FITS or VOTable");
+        }
+        Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES)).stream()
+                .map(delimiter -> new CsvHeaderDetector(text, lineOffset, delimiter).findCandidate(comments))
+                .filter(Objects::nonNull)
+                .max(RANKING)
+                .orElseThrow(() -> file.createError("the file has no header with column names"));
+        if (best.problem() != null) {
+            throw file.createError(best.problem());
+        }
+        return best.header();
+    }
+
+    /** Fills {@code comments} and {@code lines}, and returns the number of lines that precede the latter. */
+    private static long readSample(TableFile file, LeadingComments comments, StringBuilder lines) throws IOException {
+        long lineOffset = 0;
+        try (BufferedReader text = new BufferedReader(file.openText())) {
+            for (String line; lines.length() < SAMPLE_CHARACTERS && (line = text.readLine()) != null; ) {
+                if (lines.isEmpty() && line.stripLeading().startsWith("#")) {
+                    comments.addLine(++lineOffset, line);
+                } else if (lines.isEmpty() && (line.isBlank() || line.matches("\"?sep=.\"?"))) {
+                    lineOffset++;
+                } else {
+                    lines.append(line).append('\n');
+                }
+            }
+        }
+        return lineOffset;
+    }
+
+    private @Nullable Candidate findCandidate(LeadingComments comments) {
+        LeadingComments.Header comment = comments.findHeader(sample, delimiter);
+        Candidate candidate = comment == null ? null : findCommentedHeader(comment);
+        if (candidate == null && !rows.isEmpty()) {
+            candidate = findUncommentedHeader();
+        }
+        return candidate == null || delimiter.isSpace() && !isSpaceDelimited(candidate) ? null : candidate;
+    }
+
+    /** Returns null if a row names the columns better than the comment. */
+    private @Nullable Candidate findCommentedHeader(LeadingComments.Header comment) {
+        CsvRow names = comment.names();
+        String problem = null;
+        CsvRow row = rows.isEmpty() ? null : rows.get(findNamesIndex());
+        if (row != null && sample.countValues(row) < Math.max(1, sample.countLabels(row))) {
+            long rowNameCount = HeaderRows.countCommonNames(row);
+            if (sample.countLabels(row) > 0
+                    || rows.getFirst().fields().size() != names.fields().size()) {
+                return null;
+            }
+            if (HeaderRows.countCommonNames(names) <= rowNameCount) {
+                if (rowNameCount > 0 || names.fields().stream().anyMatch(name -> name.contains(" "))) {
+                    return null;
+                }
+                problem = "the column names may be in the comment at line " + names.lineNumber() + " or at line "
+                        + (lineOffset + row.lineNumber()) + "; remove the comment, or its #";
+            }
+        }
+        return createCandidate(names, comment.units(), lineOffset, problem);
+    }
+
+    /** Also skips a row of units and a rule under the names, as VizieR writes them. */
+    private Candidate findUncommentedHeader() {
+        int index = findNamesIndex();
+        CsvRow row = rows.get(index);
+        CsvRow names = new CsvRow(lineOffset + row.lineNumber(), row.fields(), row.quoted());
+        CsvRow lastRow = row;
+        List<String> units = List.of();
+        if (hasRuleAt(index + 2) && rows.get(index + 1).fields().stream().noneMatch(TextValues::isNumber)) {
+            units = HeaderRows.parseUnits(rows.get(index + 1));
+            lastRow = rows.get(index + 2);
+        } else if (hasRuleAt(index + 1)
+                || index + 1 < rows.size() && HeaderRows.isUnitRow(rows.get(index + 1), sample)) {
+            lastRow = rows.get(index + 1);
+            units = HeaderRows.parseUnits(lastRow);
+        }
+        long lineBreakCount = String.join("", lastRow.fields())
+                .chars()
+                .filter(character -> character == '\n')
+                .count();
+        String problem = isData(row)
+                ? "line " + names.lineNumber() + " holds values, but must be a header with a name for each of its "
+                        + row.fields().size() + " fields; add one, or quote names that are numbers"
+                : null;
+        return createCandidate(names, units, lineOffset + lastRow.lineNumber() + lineBreakCount, problem);
+    }
+
+    private Candidate createCandidate(CsvRow names, List<String> units, long lastLineNumber, @Nullable String problem) {
+        SkippedRows skippedRows = delimiter.isSpace() || sample.isTyped(0) ? SkippedRows.COMMENTED : SkippedRows.EMPTY;
+        return new Candidate(
+                new CsvHeader(delimiter, names, units, lastLineNumber, skippedRows),
+                sample.countRows(names.fields().size()),
+                problem);
+    }
+
+    /** Skips titles: rows that name at most half of the columns, or that a better header follows before the data. */
+    private int findNamesIndex() {
+        int width = rows.stream()
+                .filter(row -> row.fields().size() == sample.getFieldCount())
+                .mapToInt(CsvRow::getPopulatedCount)
+                .max()
+                .orElseThrow();
+        int namesIndex = 0;
+        while (countNames(rows.get(namesIndex)) <= width / 2) {
+            namesIndex++;
+        }
+        Comparator<CsvRow> ranking = Comparator.<CsvRow>comparingInt(
+                        row -> -Math.abs(sample.getFieldCount() - countNames(row)))
+                .thenComparingLong(HeaderRows::countCommonNames);
+        for (int index = namesIndex + 1; index < rows.size(); index++) {
+            CsvRow row = rows.get(index);
+            if (HeaderRows.isRule(row)
+                    || sample.countValues(row) > 0 && row.fields().size() == sample.getFieldCount()) {
+                break;
+            }
+            if (sample.countLabels(row) > 0
+                    && sample.countValues(row) == 0
+                    && row.hasDistinctFields()
+                    && ranking.compare(row, rows.get(namesIndex)) > 0) {
+                namesIndex = index;
+            }
+        }
+        return namesIndex;
+    }
+
+    /** In a row that names the last column, leading empty fields count as names: they are pandas' index levels. */
+    private int countNames(CsvRow row) {
+        long indexLevelCount = row.getField(sample.getFieldCount() - 1).isEmpty()
+                ? 0
+                : row.fields().stream().takeWhile(String::isEmpty).count();
+        return row.getPopulatedCount() + (int) indexLevelCount;
+    }
+
+    private boolean isData(CsvRow row) {
+        return sample.countValues(row) > sample.countLabels(row)
+                && !HeaderRows.isCommonName(row.getField(0))
+                && !HeaderRows.isPandasRange(row);
+    }
+
+    private boolean hasRuleAt(int index) {
+        return index < rows.size() && HeaderRows.isRule(rows.get(index));
+    }
+
+    /** Returns false if the spaces are more likely part of the values of one column, or padding of another delimiter. */
+    private boolean isSpaceDelimited(Candidate candidate) {
+        CsvRow names = candidate.header().names();
+        String line = String.join(" ", names.fields());
+        if (names.quoted().isEmpty() && OTHER_DELIMITER.matcher(line).find()
+                || TWO_WORD_NAME.matcher(line).matches()) {
+            return false;
+        }
+        boolean isRectangular = candidate.matchingRowCount() == rows.size();
+        if (delimiter == Delimiter.SINGLE_SPACE) {
+            return isRectangular
+                    && rows.stream().anyMatch(row -> !row.getField(0).isEmpty());
+        }
+        boolean hasMeasurements = sample.getTypedColumnCount() > 1
+                || rows.stream()
+                        .flatMap(row -> row.fields().stream().skip(1))
+                        .anyMatch(field -> field.contains(".") && TextValues.isNumber(field));
+        return isRectangular
+                || names.lineNumber() <= lineOffset
+                || hasMeasurements
+                        && (candidate.problem() == null
+                                || rows.getFirst().fields().size() > 1);
+    }
+}

@@ -1,0 +1,108 @@
+package org.skyshard.ingest.reader;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.StringReader;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
+
+/** The first rows of a text file, split by one candidate delimiter, without comments and empty rows. */
+final class CsvSample {
+    private enum FieldKind {
+        EMPTY,
+        NULL,
+        /** A number, date, angle or Boolean. */
+        VALUE,
+        TEXT
+    }
+
+    private static final int MAXIMUM_ROW_COUNT = 100;
+    /** Values that are not inferred by themselves: decimal commas, sexagesimal angles and numeric dates. */
+    private static final Pattern COMPOUND_NUMBER = Pattern.compile("[-+]?\\d[-+\\d.,:/ hmsd°'\"]*");
+
+    private final List<CsvRow> rows;
+    private final int fieldCount;
+    private final BitSet typedColumns = new BitSet();
+
+    CsvSample(String text, Delimiter delimiter) {
+        rows = CsvRow.createReader(new StringReader(text), delimiter, true).stream()
+                .filter(row -> row.getPopulatedCount() > 0 && !row.startsWithHash())
+                .limit(MAXIMUM_ROW_COUNT)
+                .toList();
+        Multiset<Integer> fieldCounts = HashMultiset.create();
+        rows.forEach(row -> fieldCounts.add(row.fields().size()));
+        fieldCount = rows.reversed().stream()
+                .map(row -> row.fields().size())
+                .max(Comparator.comparingInt(fieldCounts::count))
+                .orElse(0);
+        IntStream.range(0, fieldCount).filter(this::hasMostlyValues).forEach(typedColumns::set);
+    }
+
+    List<CsvRow> getRows() {
+        return rows;
+    }
+
+    /** Returns the most frequent number of fields. */
+    int getFieldCount() {
+        return fieldCount;
+    }
+
+    long countRows(int rowFieldCount) {
+        return rows.stream().filter(row -> row.fields().size() == rowFieldCount).count();
+    }
+
+    /** Returns whether the column holds numbers, dates, angles or Booleans. */
+    boolean isTyped(int column) {
+        return typedColumns.get(column);
+    }
+
+    int getTypedColumnCount() {
+        return typedColumns.cardinality();
+    }
+
+    /** Counts the row's values and NULL spellings in typed columns, which are evidence of a data row. */
+    long countValues(CsvRow row) {
+        return countFields(row, FieldKind.VALUE) + countFields(row, FieldKind.NULL);
+    }
+
+    /** Counts the row's text fields in typed columns, which are evidence of a header. */
+    long countLabels(CsvRow row) {
+        return countFields(row, FieldKind.TEXT);
+    }
+
+    private long countFields(CsvRow row, FieldKind kind) {
+        return typedColumns.stream()
+                .filter(column -> classifyField(row, column) == kind)
+                .count();
+    }
+
+    private boolean hasMostlyValues(int column) {
+        int valueCount = 0;
+        int textCount = 0;
+        for (CsvRow row : rows) {
+            FieldKind kind = row.fields().size() == fieldCount ? classifyField(row, column) : FieldKind.EMPTY;
+            valueCount += kind == FieldKind.VALUE ? 1 : 0;
+            textCount += kind == FieldKind.TEXT && valueCount > 0 ? 1 : 0;
+        }
+        return valueCount > textCount;
+    }
+
+    private FieldKind classifyField(CsvRow row, int column) {
+        String field = TextValues.normalizeText(row.getField(column));
+        if (TextValues.isNullValue(field)) {
+            return field.isEmpty() ? FieldKind.EMPTY : FieldKind.NULL;
+        }
+        boolean isQuotedName = row.lineNumber() == rows.getFirst().lineNumber()
+                && row.quoted().get(column)
+                && !rows.getLast().quoted().get(column);
+        return !isQuotedName
+                        && (TextValues.inferType(field) != DataType.VARCHAR
+                                || COMPOUND_NUMBER.matcher(field).matches())
+                ? FieldKind.VALUE
+                : FieldKind.TEXT;
+    }
+}
