@@ -65,10 +65,8 @@ def check_scan(connection: duckdb.DuckDBPyConnection, scan: Record, run_director
     return find_difference(connection, result_file, "expected", has_outer_order(scan["sql"]))
 
 
-def check_answer(connection: duckdb.DuckDBPyConnection, answer: Record) -> str | None:
+def check_answer(connection: duckdb.DuckDBPyConnection, answer: Record, stored_types: dict[str, str]) -> str | None:
     compute_expected(connection, answer["sql"])
-    stored_types = dict(describe_columns(connection, "stored_object")) | {"psf_flux": "FLOAT", "psf_flux_err": "FLOAT",
-                                                                          "seeing": "FLOAT", "airmass": "FLOAT"}
     columns = describe_columns(connection, "expected")
     if any(len(row) != len(columns) for row in answer["rows"]):
         return f"a row does not have {len(columns)} columns"
@@ -94,14 +92,16 @@ def verify_run(arguments: argparse.Namespace) -> int:
         scans = select_one_per_template(scans)
     wrong_count = 0
     with tempfile.TemporaryDirectory() as temporary, connect_duckdb(":memory:", arguments, Path(temporary)) as connection:
-        create_views(connection, find_catalog(arguments.data), json.loads((run_directory / "report.json").read_text()))
+        catalog = find_catalog(arguments.data)
+        stored_types = dict(column for files in catalog.values() for column in describe_columns(connection, spell_files(files[:1])))
+        create_views(connection, catalog, json.loads((run_directory / "report.json").read_text()))
         for number, scan in enumerate(scans, 1):
             wrong_count += report_difference(scan, check_scan(connection, scan, run_directory))
             if sys.stderr.isatty():
                 print(f"checked {number} of {len(scans)} scans", end="\r", file=sys.stderr)
         if answers:
             restrict_views(connection, answers)
-        wrong_count += sum(report_difference(answer, check_answer(connection, answer)) for answer in answers)
+        wrong_count += sum(report_difference(answer, check_answer(connection, answer, stored_types)) for answer in answers)
     print(f"{len(scans)} scans and {len(answers)} interactive answers checked: {wrong_count} wrong")
     return wrong_count
 

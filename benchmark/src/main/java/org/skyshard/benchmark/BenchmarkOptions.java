@@ -55,6 +55,7 @@ public record BenchmarkOptions(
         urls = List.copyOf(urls);
         classes = Set.copyOf(classes);
         List<String> known = Stream.of(QueryGroup.values())
+                .filter(group -> group.getWeight() > 0)
                 .map(QueryGroup::getClassName)
                 .distinct()
                 .toList();

@@ -24,15 +24,24 @@ final class InteractiveGenerator {
     private final ObjectSample sample;
     private final double maximumRadius;
     private final Random random;
-    /** Each group's templates, as often as its weight. */
+    /** Equally likely lists of templates. On a wide release, a third of those by ID select all columns. */
     private final List<List<QueryTemplate>> choices = new ArrayList<>();
 
-    InteractiveGenerator(List<QueryGroup> groups, ObjectSample sample, double maximumRadius, long seed) {
+    InteractiveGenerator(
+            List<QueryGroup> groups, ObjectSample sample, ColumnVariants variants, double maximumRadius, long seed) {
         this.maximumRadius = maximumRadius;
         this.sample = sample;
         random = new Random(seed);
         for (QueryGroup group : groups) {
-            choices.addAll(Collections.nCopies(group.getWeight(), QueryTemplate.getTemplates(group)));
+            List<QueryTemplate> templates = QueryTemplate.getTemplates(group, variants);
+            if (variants.isWide() && group.hasIds()) {
+                templates.stream()
+                        .collect(Collectors.partitioningBy(QueryTemplate::selectsAllColumns))
+                        .forEach((selectsAll, part) ->
+                                choices.addAll(Collections.nCopies((selectsAll ? 1 : 2) * group.getWeight(), part)));
+            } else {
+                choices.addAll(Collections.nCopies(3 * group.getWeight(), templates));
+            }
         }
     }
 

@@ -41,9 +41,7 @@ record ObjectSample(List<SampledObject> objects) {
         return new ObjectSample(objects);
     }
 
-    /** Draws rank k with probability close to 1 / k: Zipf's law with exponent 1. */
     SampledObject drawObject(RandomGenerator random) {
-        int rank = (int) Math.pow(objects.size() + 1.0, random.nextDouble());
-        return objects.get(Math.min(rank, objects.size()) - 1);
+        return objects.get(Zipf.drawIndex(objects.size(), random));
     }
 }

@@ -15,6 +15,8 @@ enum QueryGroup {
     VISIT_JOIN("join", 9),
     JOIN_EXTRACTION("join", 1),
     NEIGHBOR("neighbor", 8),
+    /** Runs beside the list, on a wide release. */
+    REGIONAL("regional", 0),
     ID_ROW("", 30),
     ID_LIST("", 7),
     ID_LIGHT_CURVE("", 20),
@@ -33,7 +35,7 @@ enum QueryGroup {
 
     static List<QueryGroup> getScanGroups() {
         return Arrays.stream(values())
-                .filter(group -> !group.scanClass.isEmpty())
+                .filter(group -> !group.scanClass.isEmpty() && group.weight > 0)
                 .toList();
     }
 
@@ -54,6 +56,10 @@ enum QueryGroup {
 
     boolean isExtraction() {
         return this == OBJECT_EXTRACTION || this == DETECTION_EXTRACTION || this == JOIN_EXTRACTION;
+    }
+
+    boolean hasIds() {
+        return this == ID_ROW || this == ID_LIST || this == ID_LIGHT_CURVE;
     }
 
     boolean hasRegion() {

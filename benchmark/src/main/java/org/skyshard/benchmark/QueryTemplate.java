@@ -8,23 +8,37 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.benchmark.BenchmarkOptions.TemplateSet;
 
 /**
  * A query with placeholders for its constants.
  *
- * @param heldOut kept out of the default workload, so that it can show whether tuning generalizes
+ * @param set null for the main set
+ * @param wideOnly used only on a wide release
  */
 record QueryTemplate(
         String name,
         QueryGroup group,
-        boolean heldOut,
+        @Nullable TemplateSet set,
+        boolean wideOnly,
         @Nullable ResultCheck check,
         String sql) {
     private static final List<QueryTemplate> ALL = readTemplates();
 
-    static List<QueryTemplate> getTemplates(QueryGroup group) {
-        return ALL.stream().filter(template -> template.group == group).toList();
+    static List<QueryTemplate> getTemplates(QueryGroup group, ColumnVariants variants) {
+        return ALL.stream()
+                .filter(template -> template.group == group && (variants.isWide() || !template.wideOnly))
+                .toList();
+    }
+
+    boolean belongsTo(TemplateSet selected) {
+        return selected == TemplateSet.ALL || selected == Objects.requireNonNullElse(set, TemplateSet.MAIN);
+    }
+
+    boolean selectsAllColumns() {
+        return sql.startsWith("SELECT * ");
     }
 
     private static List<QueryTemplate> readTemplates() {

@@ -15,7 +15,8 @@ record Scan(int index, String template, String className, String sql) {
      * Returns a shuffled list in which every 80 scans have the same mix. The count of each template depends only on the
      * list's length, so seeds differ only in constants and order.
      */
-    static List<Scan> generateList(int scanCount, TemplateSet templateSet, boolean extractions, long seed) {
+    static List<Scan> generateList(
+            int scanCount, TemplateSet templateSet, boolean extractions, ColumnVariants variants, long seed) {
         List<QueryGroup> groups = QueryGroup.getScanGroups().stream()
                 .filter(group -> extractions || !group.isExtraction())
                 .toList();
@@ -25,9 +26,8 @@ record Scan(int index, String template, String className, String sql) {
             QueryGroup group = Collections.min(
                     groups,
                     Comparator.comparingDouble(each -> (counts.getOrDefault(each, 0) + 0.5) / each.getWeight()));
-            List<QueryTemplate> candidates = QueryTemplate.getTemplates(group).stream()
-                    .filter(each ->
-                            templateSet == TemplateSet.ALL || each.heldOut() == (templateSet == TemplateSet.HELD_OUT))
+            List<QueryTemplate> candidates = QueryTemplate.getTemplates(group, variants).stream()
+                    .filter(each -> each.belongsTo(templateSet))
                     .toList();
             templates.add(candidates.get((counts.merge(group, 1, Integer::sum) - 1) % candidates.size()));
         }
@@ -35,9 +35,13 @@ record Scan(int index, String template, String className, String sql) {
         Collections.shuffle(templates, random);
         List<Scan> scans = new ArrayList<>();
         for (QueryTemplate template : templates) {
-            String sql = TemplateRenderer.renderSql(template.sql(), Map.of(), random);
-            scans.add(new Scan(scans.size(), template.name(), template.group().getClassName(), sql));
+            scans.add(renderScan(scans.size(), template, variants, random));
         }
         return scans;
+    }
+
+    static Scan renderScan(int index, QueryTemplate template, ColumnVariants variants, Random random) {
+        String sql = variants.drawColumns(TemplateRenderer.renderSql(template.sql(), Map.of(), random), random);
+        return new Scan(index, template.name(), template.group().getClassName(), sql);
     }
 }

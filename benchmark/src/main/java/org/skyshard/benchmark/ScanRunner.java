@@ -36,13 +36,12 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
 
     /** Returns the completions in list order. {@code progress} receives the number of scans that have ended. */
     List<Completion> runScans(List<Scan> scans, int concurrency, Path resultDirectory, IntConsumer progress)
-            throws IOException, InterruptedException {
-        Files.createDirectories(resultDirectory);
+            throws InterruptedException {
         AtomicInteger endedCount = new AtomicInteger();
         List<Callable<Completion>> tasks = new ArrayList<>();
         for (Scan scan : scans) {
             tasks.add(() -> {
-                Completion completion = runScan(scan, getResultFile(resultDirectory, scan));
+                Completion completion = runScan(scan, resultDirectory);
                 progress.accept(endedCount.incrementAndGet());
                 return completion;
             });
@@ -54,7 +53,8 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
         }
     }
 
-    private Completion runScan(Scan scan, Path resultFile) {
+    Completion runScan(Scan scan, Path resultDirectory) {
+        Path resultFile = getResultFile(resultDirectory, scan);
         long startNanos = System.nanoTime();
         try {
             String jobId = coordinators.sendRequest(
@@ -75,6 +75,7 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
 
     private static long downloadResult(TapClient client, String jobId, Path file) {
         try (TapResult result = client.openResult(jobId)) {
+            Files.createDirectories(file.getParent());
             Files.copy(result.body(), file, StandardCopyOption.REPLACE_EXISTING);
             return result.rowCount();
         } catch (IOException e) {

@@ -26,13 +26,16 @@ public final class SurveyDay {
 
     private record TableSize(String release, long rowCount) {}
 
-    private record Phase(List<Completion> scans, double scanSeconds, InteractiveLoad.Outcome interactive) {}
+    /** {@code scans} has the {@code listLength} scans of the list, and then the regional ones. */
+    private record Phase(
+            List<Completion> scans, int listLength, double scanSeconds, InteractiveLoad.Outcome interactive) {}
 
     private final BenchmarkOptions options;
     private final Coordinators coordinators;
     private final RunFiles files;
     private final Consumer<String> progress;
     private final Problems problems = new Problems();
+    private ColumnVariants variants = ColumnVariants.NONE;
 
     private SurveyDay(BenchmarkOptions options, Coordinators coordinators, RunFiles files, Consumer<String> progress) {
         this.options = options;
@@ -58,6 +61,7 @@ public final class SurveyDay {
         progress.accept("sampling objects");
         TableSize objects = countRows("object");
         TableSize detections = countRows("detection");
+        variants = ColumnVariants.fetchVariants(coordinators, objects.release);
         ObjectSample sample =
                 options.rate() > 0 ? ObjectSample.fetchSample(coordinators, objects.rowCount, options.seed()) : null;
         runWarmup(sample);
@@ -83,11 +87,11 @@ public final class SurveyDay {
                 detections.rowCount,
                 options.seed(),
                 options.templates().name().toLowerCase(Locale.ROOT),
-                measured.scans.size(),
+                measured.listLength,
                 options.concurrency(),
                 options.rate(),
                 measured.scanSeconds,
-                scored ? measured.scans.size() * 3600 / measured.scanSeconds : 0,
+                scored ? measured.listLength * 3600 / measured.scanSeconds : 0,
                 statistics.summarizeScans(),
                 statistics.getAloneSecondsByTemplate(),
                 statistics.summarizeInteractive(),
@@ -121,9 +125,10 @@ public final class SurveyDay {
         List<String> classes = options.selectGroups(QueryGroup.getScanGroups()).stream()
                 .map(QueryGroup::getClassName)
                 .toList();
-        List<Scan> scans = Scan.generateList(scanCount, options.templates(), options.extractions(), seed).stream()
-                .filter(scan -> classes.contains(scan.className()))
-                .toList();
+        List<Scan> scans =
+                Scan.generateList(scanCount, options.templates(), options.extractions(), variants, seed).stream()
+                        .filter(scan -> classes.contains(scan.className()))
+                        .toList();
         progress.accept(name);
         InteractiveLoad load = sample == null
                 ? null
@@ -132,24 +137,30 @@ public final class SurveyDay {
                         new InteractiveGenerator(
                                 options.selectGroups(QueryGroup.getInteractiveGroups()),
                                 sample,
+                                variants,
                                 options.maximumRadius(),
                                 seed),
                         options.rate(),
                         problems);
         long startNanos = System.nanoTime();
-        List<Completion> completions;
+        RegionalScans regional = variants.isWide() && !scans.isEmpty()
+                ? new RegionalScans(new ScanRunner(coordinators, problems), variants, scanCount, seed, results)
+                : null;
+        List<Completion> completions = new ArrayList<>();
         InteractiveLoad.Outcome outcome;
         try {
-            completions = runScans(name, scans, options.concurrency(), results);
+            completions.addAll(runScans(name, scans, options.concurrency(), results));
             Thread.sleep(minimumDuration.minusNanos(System.nanoTime() - startNanos));
         } finally {
             outcome = load == null ? new InteractiveLoad.Outcome(List.of(), List.of()) : load.stop();
+            completions.addAll(regional == null ? List.of() : regional.stop());
         }
         long scanNanos = completions.stream()
+                .limit(scans.size())
                 .mapToLong(each -> each.endNanos() - startNanos)
                 .max()
                 .orElse(0);
-        return new Phase(completions, scanNanos / 1e9, outcome);
+        return new Phase(completions, scans.size(), scanNanos / 1e9, outcome);
     }
 
     /** Results are bit-identical however scans share passes, so a difference from the run alone is a wrong answer. */

@@ -27,14 +27,14 @@
     SUM(CASE WHEN flags <> 0 THEN 1 ELSE 0 END) AS flagged FROM detection WHERE sky_background < ${real 400 1200} GROUP BY 1, 2
 - name: worst_visits
   group: DETECTION
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT visit_id, COUNT(*) AS n, AVG(ABS(ap_flux - psf_flux) / psf_flux_err) AS residual FROM detection
     WHERE detector BETWEEN ${int 0 60} AND ${int 120 188} AND psf_flux_err > 0 GROUP BY visit_id
     ORDER BY n DESC, visit_id LIMIT ${int 50 300}
 - name: declination_bands
   group: DETECTION
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT FLOOR(dec / ${real 1 5}) AS stripe, COUNT(psf_flux) AS measured, MAX(sky_background) AS brightest_sky,
     COVAR_POP(psf_fwhm, sky_background) AS covariance FROM detection
@@ -75,14 +75,14 @@
     HAVING COUNT(*) > ${int 8 20} AND MAX(psf_flux) - MEDIAN(psf_flux) > ${real 600 2000}
 - name: outlier_counts
   group: LIGHT_CURVE
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT band, COUNT(*) AS outliers FROM (SELECT band, psf_flux_err,
     psf_flux - AVG(psf_flux) OVER (PARTITION BY object_id) AS residual FROM detection WHERE mjd < ${real 62000 63500}) AS residuals
     WHERE ABS(residual) > ${real 3 5} * psf_flux_err GROUP BY band
 - name: moving_average_peaks
   group: LIGHT_CURVE
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT TOP ${int 50 300} object_id, MAX(smoothed) AS peak FROM (SELECT object_id, AVG(psf_flux / psf_flux_err)
     OVER (PARTITION BY object_id ORDER BY mjd, detection_id ROWS BETWEEN ${int 2 5} PRECEDING AND CURRENT ROW) AS smoothed
@@ -90,7 +90,7 @@
     GROUP BY object_id ORDER BY peak DESC, object_id
 - name: band_colours
   group: LIGHT_CURVE
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT object_id, band, COUNT(*) AS n, CORR(psf_flux, mjd) AS trend FROM detection WHERE psf_flux > ${real 100 400}
     GROUP BY object_id, band HAVING COUNT(*) >= ${int 10 16} AND ABS(CORR(psf_flux, mjd)) > ${real 0.7 0.85}
@@ -101,5 +101,5 @@
     WHERE band = '${band}' AND mjd - ${start=real 60800 64300} BETWEEN 0 AND ${real 60 100} AND flags = 0
 - name: detector_extract
   group: DETECTION_EXTRACTION
-  held_out: true
+  set: HELD_OUT
   sql: SELECT * FROM detection WHERE detector = ${int 0 188} AND psf_fwhm < ${real 0.75 0.85}

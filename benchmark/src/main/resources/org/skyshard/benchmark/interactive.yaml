@@ -65,3 +65,13 @@
 - name: band_conditions
   group: REPLICATED
   sql: SELECT band, COUNT(*) AS n, AVG(seeing) AS mean_seeing FROM visit WHERE airmass < ${real 1.05 2} GROUP BY band
+- name: object_list_rows
+  group: ID_LIST
+  wide_only: true
+  check: ONE_ROW_PER_ID
+  sql: SELECT * FROM object WHERE object_id IN (${ids})
+- name: light_curve_rows
+  group: ID_LIGHT_CURVE
+  wide_only: true
+  check: ONE_ROW_PER_DETECTION
+  sql: SELECT * FROM detection WHERE object_id = ${id} ORDER BY mjd, detection_id

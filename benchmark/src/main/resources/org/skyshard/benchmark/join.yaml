@@ -48,21 +48,21 @@
     AND o.detection_count > ${int 10 40} AND d.psf_flux_err > 0 GROUP BY o.object_id ORDER BY amplitude DESC, o.object_id
 - name: flagged_fraction
   group: OBJECT_JOIN
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT o.tract, SUM(CASE WHEN BIT_AND(d.flags, ${int 1 255}) <> 0 THEN 1 ELSE 0 END) AS flagged, COUNT(*) AS n
     FROM detection AS d JOIN object AS o ON d.object_id = o.object_id
     WHERE o.flags = 0 AND d.sky_background > ${real 300 600} GROUP BY o.tract
 - name: supernova_hosts
   group: OBJECT_JOIN
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT FLOOR(photo_z * ${int 5 20}) AS bin, COUNT(*) AS hosts FROM object
     WHERE object_class = 'galaxy' AND object_id IN (SELECT object_id FROM detection
     WHERE psf_flux > ${real 8 20} * psf_flux_err AND mjd < ${real 61500 63000}) GROUP BY 1
 - name: variability_by_colour
   group: OBJECT_JOIN
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT FLOOR((MAG(o.${b1}_model_flux) - MAG(o.${b2}_model_flux)) * ${int 4 10}) AS bin, COUNT(*) AS objects,
     AVG(s.variance) AS mean_variance FROM (SELECT object_id, VAR_POP(ap_flux / ap_flux_err) AS variance FROM detection
@@ -93,7 +93,7 @@
     WHERE o.object_class = 'star' AND o.${band}_psf_flux > ${real 500 3000} AND v.band = '${band}' GROUP BY 1
 - name: good_seeing_curves
   group: VISIT_JOIN
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT TOP ${int 100 500} d.object_id, COUNT(*) AS n, SUM(v.exposure_time) AS exposure
     FROM detection AS d JOIN visit AS v ON v.visit_id = d.visit_id
@@ -101,7 +101,7 @@
     GROUP BY d.object_id ORDER BY n DESC, d.object_id
 - name: sky_model_check
   group: VISIT_JOIN
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT d.band, CORR(d.sky_background, v.sky_brightness) AS correlation,
     SUM(CASE WHEN d.psf_fwhm > ${real 1 1.5} * v.seeing THEN 1 ELSE 0 END) AS broadened
@@ -114,7 +114,7 @@
     WHERE o.object_class = 'qso' AND MAG(o.i_psf_flux) < ${real 23.5 24.2}
 - name: nearby_star_epochs
   group: JOIN_EXTRACTION
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT d.detection_id, o.object_id, d.ra, d.dec, d.mjd, v.airmass, o.parallax
     FROM detection AS d JOIN object AS o ON d.object_id = o.object_id JOIN visit AS v ON v.visit_id = d.visit_id
@@ -146,7 +146,7 @@
     WHERE a.${band}_psf_flux > ${real 200 800} GROUP BY a.object_id) AS counts GROUP BY neighbors
 - name: blend_contamination
   group: NEIGHBOR
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT a.object_class, b.object_class AS neighbor_class, COUNT(*) AS pairs,
     AVG(MAG(a.${band}_model_flux) - MAG(b.${band}_model_flux)) AS mean_contrast
@@ -154,7 +154,7 @@
     WHERE a.object_id <> b.object_id AND a.is_primary GROUP BY 1, 2
 - name: nearest_neighbor_distances
   group: NEIGHBOR
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT FLOOR(separation * 3600) AS bin, COUNT(*) AS objects FROM (SELECT DISTANCE(a.ra, a.dec, b.ra, b.dec) AS separation,
     ROW_NUMBER() OVER (PARTITION BY a.object_id ORDER BY DISTANCE(a.ra, a.dec, b.ra, b.dec), b.object_id) AS neighbor_rank

@@ -70,7 +70,7 @@
     ORDER BY magnitude, object_id LIMIT ${int 100 500}
 - name: concentration_percentiles
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT object_class,
     PERCENTILE_CONT(${real 0.05 0.3}) WITHIN GROUP (ORDER BY ${band}_model_flux / ${band}_psf_flux) AS low,
@@ -78,26 +78,26 @@
     FROM object WHERE ${band}_psf_flux > ${real 200 900} GROUP BY object_class
 - name: class_rollup
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT object_class, is_primary, COUNT(*) AS n, AVG(ra_err * ra_err + dec_err * dec_err) AS position_variance
     FROM object WHERE detection_count > ${int 0 40} GROUP BY ROLLUP (object_class, is_primary)
 - name: reduced_motion_diagram
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT ROUND(MAG(${band}_psf_flux) + 2.5 * LOG10(pm_ra * pm_ra + pm_dec * pm_dec)) AS reduced_motion,
     COUNT(*) AS n, COUNT(DISTINCT tract) AS tracts FROM object WHERE ABS(pm_ra) + ABS(pm_dec) > ${real 8 25} GROUP BY 1
 - name: star_fraction_map
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT ivo_healpix_index(${int 3 6}, ra, dec) AS cell, AVG(CASE WHEN object_class = 'star' THEN 1.0 ELSE 0.0 END) AS stars,
     MAX(${band}_psf_flux) AS brightest, COUNT(*) FILTER (WHERE flags <> 0) AS flagged FROM object
     WHERE COALESCE(${band}_psf_flux_err, 1000) < ${real 20 80} GROUP BY 1
 - name: ellipse_outliers
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT TOP ${int 20 300} object_id, POWER(shape_xx * shape_yy - shape_xy * shape_xy, 0.25) AS radius,
     DEGREES(ATAN2(2 * shape_xy, shape_xx - shape_yy)) / 2 AS angle FROM object
@@ -105,7 +105,7 @@
     ORDER BY radius DESC, object_id
 - name: luminosity_function
   group: OBJECT
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT FLOOR(absolute_magnitude * ${int 2 5}) AS bin, COUNT(*) AS n, SUM(1 / (parallax * parallax)) AS weight
     FROM (SELECT MAG(${band}_psf_flux) + 5 * LOG10(parallax) - 10 AS absolute_magnitude, parallax FROM object
@@ -120,7 +120,34 @@
   sql: SELECT * FROM object WHERE ${band}_psf_flux / ${band}_psf_flux_err > ${real 150 250} AND flags = 0
 - name: stellar_colours
   group: OBJECT_EXTRACTION
-  held_out: true
+  set: HELD_OUT
   sql: >-
     SELECT object_id, ra, dec, MAG(${b2}_psf_flux) AS magnitude, MAG(${b1}_psf_flux) - MAG(${b2}_psf_flux) AS colour,
     pm_ra, pm_dec, object_class FROM object WHERE parallax > ${real 6 9} * parallax_err AND extendedness < 0.5
+- name: rare_object_rows
+  group: OBJECT_EXTRACTION
+  wide_only: true
+  sql: >-
+    SELECT * FROM object WHERE object_class = 'qso' AND photo_z > ${real 2.2 2.8}
+    AND MAG(${band}_model_flux) < ${real 22.5 23.5}
+- name: elongated_galaxy_rows
+  group: OBJECT_EXTRACTION
+  set: HELD_OUT
+  wide_only: true
+  sql: SELECT * FROM object WHERE shape_xx > ${real 4 5} * shape_yy AND extendedness > 0.5 AND is_primary
+- name: nearby_fast_star_rows
+  group: OBJECT_EXTRACTION
+  set: HELD_OUT
+  wide_only: true
+  sql: SELECT * FROM object WHERE parallax > ${real 8 12} AND ABS(pm_dec) > ${real 18 24}
+# Cones of 1% of the sky.
+- name: regional_colours
+  group: REGIONAL
+  sql: >-
+    SELECT FLOOR((MAG(${b1}_psf_flux) - MAG(${b2}_psf_flux)) * ${int 5 20}) AS bin, COUNT(*) AS n FROM object
+    WHERE 1 = CONTAINS(POINT(ra, dec), CIRCLE(${real 0 360}, ${real -60 60}, 11.478)) GROUP BY 1
+- name: regional_depth
+  group: REGIONAL
+  sql: >-
+    SELECT band, COUNT(*) AS n, AVG(psf_flux_err) AS mean_error FROM detection
+    WHERE 1 = CONTAINS(POINT(ra, dec), CIRCLE(${real 0 360}, ${real -60 60}, 11.478)) GROUP BY band

@@ -3,10 +3,12 @@ package org.skyshard.benchmark;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.skyshard.benchmark.ColumnVariants.NONE;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,14 +24,14 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource(TemplateSet.class)
     void scanListHasTheFixedMixAndFreshConstants(TemplateSet templates) {
-        List<Scan> scans = Scan.generateList(240, templates, true, 1);
+        List<Scan> scans = Scan.generateList(240, templates, true, NONE, 1);
         assertThat(scans.stream().collect(groupingBy(Scan::className, counting())))
                 .isEqualTo(Map.of("object", 96L, "detection", 48L, "join", 72L, "neighbor", 24L));
         assertThat(scans)
                 .noneMatch(scan -> scan.sql().contains("$") || scan.sql().contains("MAG("));
         assertThat(scans.stream().map(Scan::sql).distinct().count()).isGreaterThan(230);
-        assertThat(Scan.generateList(240, templates, true, 1)).isEqualTo(scans);
-        assertThat(Scan.generateList(240, templates, true, 2).stream().map(Scan::template))
+        assertThat(Scan.generateList(240, templates, true, NONE, 1)).isEqualTo(scans);
+        assertThat(Scan.generateList(240, templates, true, NONE, 2).stream().map(Scan::template))
                 .containsExactlyInAnyOrderElementsOf(
                         scans.stream().map(Scan::template).toList());
     }
@@ -38,22 +40,23 @@ class WorkloadTest {
     void listWithoutExtractionsKeepsItsLength() {
         List<String> extractions = QueryGroup.getScanGroups().stream()
                 .filter(QueryGroup::isExtraction)
-                .flatMap(group -> QueryTemplate.getTemplates(group).stream())
+                .flatMap(group -> QueryTemplate.getTemplates(group, NONE).stream())
                 .map(QueryTemplate::name)
                 .toList();
-        assertThat(Scan.generateList(80, TemplateSet.ALL, true, 1))
+        assertThat(Scan.generateList(80, TemplateSet.ALL, true, NONE, 1))
                 .filteredOn(scan -> extractions.contains(scan.template()))
                 .hasSize(5);
-        assertThat(Scan.generateList(80, TemplateSet.ALL, false, 1).stream().map(Scan::template))
+        assertThat(Scan.generateList(80, TemplateSet.ALL, false, NONE, 1).stream()
+                        .map(Scan::template))
                 .hasSize(80)
                 .doesNotContainAnyElementsOf(extractions);
     }
 
     @Test
     void heldOutTemplatesAreNotInTheMainList() {
-        assertThat(Scan.generateList(240, TemplateSet.HELD_OUT, true, 1).stream()
+        assertThat(Scan.generateList(240, TemplateSet.HELD_OUT, true, NONE, 1).stream()
                         .map(Scan::template))
-                .doesNotContainAnyElementsOf(Scan.generateList(240, TemplateSet.MAIN, true, 1).stream()
+                .doesNotContainAnyElementsOf(Scan.generateList(240, TemplateSet.MAIN, true, NONE, 1).stream()
                         .map(Scan::template)
                         .toList());
     }
@@ -63,7 +66,8 @@ class WorkloadTest {
         ObjectSample sample = new ObjectSample(IntStream.range(0, 10_000)
                 .mapToObj(rank -> new SampledObject(rank, 0, 90, 1))
                 .toList());
-        InteractiveGenerator generator = new InteractiveGenerator(QueryGroup.getInteractiveGroups(), sample, 0.1, 1);
+        InteractiveGenerator generator =
+                new InteractiveGenerator(QueryGroup.getInteractiveGroups(), sample, NONE, 0.1, 1);
         List<InteractiveQuery> queries =
                 Stream.generate(generator::generateQuery).limit(10_000).toList();
         assertThat(queries).noneMatch(query -> query.sql().contains("$"));
@@ -73,6 +77,41 @@ class WorkloadTest {
                         .filter(query -> query.objects().getFirst().id() < 100)
                         .count())
                 .isBetween(4800L, 5200L);
+    }
+
+    @Test
+    void wideScansDrawOneVariantOfEachMeasurement() {
+        ColumnVariants variants = ColumnVariants.findVariants(
+                List.of("ra", "g_psf_flux_v1", "g_psf_flux_v2", "r_psf_flux_err_v1", "r_psf_flux_err_v2"));
+        Random random = new Random(1);
+        Map<String, Long> counts = Stream.generate(
+                        () -> variants.drawColumns("ra, o.g_psf_flux / r_psf_flux_err", random))
+                .limit(1000)
+                .collect(groupingBy(sql -> sql, counting()));
+        assertThat(counts)
+                .containsOnlyKeys(
+                        "ra, o.g_psf_flux / r_psf_flux_err",
+                        "ra, o.g_psf_flux_v1 / r_psf_flux_err_v1",
+                        "ra, o.g_psf_flux_v2 / r_psf_flux_err_v2");
+        assertThat(counts.get("ra, o.g_psf_flux / r_psf_flux_err")).isBetween(450L, 550L);
+        assertThat(Scan.generateList(80, TemplateSet.MAIN, true, variants, 1))
+                .filteredOn(scan -> scan.sql().startsWith("SELECT * FROM object"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aThirdOfWideLookupsSelectAllColumns() {
+        InteractiveGenerator generator = new InteractiveGenerator(
+                QueryGroup.getInteractiveGroups(),
+                new ObjectSample(List.of(new SampledObject(1, 0, 0, 1))),
+                ColumnVariants.findVariants(List.of("photo_z_v1")),
+                0.1,
+                1);
+        assertThat(Stream.generate(generator::generateQuery)
+                        .limit(10_000)
+                        .filter(query -> query.template().selectsAllColumns())
+                        .count())
+                .isBetween(1800L, 2000L);
     }
 
     @Test

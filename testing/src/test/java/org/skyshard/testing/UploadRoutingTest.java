@@ -61,7 +61,8 @@ class UploadRoutingTest {
         client = new TapClient(cluster.getUrl(1), Credentials.NONE);
         ReleaseClient releases = new ReleaseClient(client);
         releases.generateRelease(
-                new GenerateRequest("dr1", 5_000, 1L, 3.0, null, null, null, new LoadOptions(2, null, 2)), _ -> {});
+                new GenerateRequest("dr1", 5_000, 1L, 3.0, null, null, null, null, new LoadOptions(2, null, 2)),
+                _ -> {});
         releases.publishRelease("dr1");
         objects = fetchPositions("SELECT object_id, ra, dec FROM object");
         SplittableRandom random = new SplittableRandom(1);

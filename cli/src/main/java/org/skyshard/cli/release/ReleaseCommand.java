@@ -82,9 +82,11 @@ public final class ReleaseCommand {
                                     "Fill this cone (degrees) at production density, or with DENSITY objects per square degree. They count toward --objects.")
                     @Nullable
                     List<Double> denseRegion,
+            @Option(names = "--wide", description = "Widen object to 1,000 columns and detection to 220 bytes.")
+                    boolean wide,
             @Mixin StorageArguments storage) {
         GenerateRequest request = new GenerateRequest(
-                name, objects, seed, detections, visits, orphanFraction, denseRegion, storage.toOptions());
+                name, objects, seed, detections, visits, orphanFraction, denseRegion, wide, storage.toOptions());
         runLoad(connection, storage, (client, listener) -> client.generateRelease(request, listener));
     }
 

@@ -14,6 +14,7 @@ import org.skyshard.ingest.proto.GeneratorOptions;
  * @param orphanFraction the fraction of objects beside which there are detections with an unknown parent, and
  *     independently with a NULL parent
  * @param denseRegion ra, dec and radius in degrees, and optionally objects per square degree
+ * @param wide whether the rows have production widths
  */
 public record GenerateRequest(
         @Nullable String release,
@@ -23,6 +24,7 @@ public record GenerateRequest(
         @Nullable Integer visits,
         @Nullable Double orphanFraction,
         @Nullable List<Double> denseRegion,
+        @Nullable Boolean wide,
         @Nullable LoadOptions options) {
     private static final double DEFAULT_DETECTION_COUNT = 50;
     private static final int MINIMUM_VISIT_COUNT = 20_000;
@@ -30,7 +32,7 @@ public record GenerateRequest(
     private static final int OBJECTS_PER_VISIT = 20_000;
 
     public static GenerateRequest createDefault(String release, long objects, LoadOptions options) {
-        return new GenerateRequest(release, objects, null, null, null, null, null, options);
+        return new GenerateRequest(release, objects, null, null, null, null, null, null, options);
     }
 
     GeneratorOptions toGeneratorOptions() {
@@ -40,7 +42,8 @@ public record GenerateRequest(
                 .setMeanDetectionCount(Objects.requireNonNullElse(detections, DEFAULT_DETECTION_COUNT))
                 .setVisitCount(Objects.requireNonNullElse(
                         visits, Math.clamp(objects / OBJECTS_PER_VISIT, MINIMUM_VISIT_COUNT, PRODUCTION_VISIT_COUNT)))
-                .setOrphanFraction(Objects.requireNonNullElse(orphanFraction, 0.0));
+                .setOrphanFraction(Objects.requireNonNullElse(orphanFraction, 0.0))
+                .setWide(Objects.requireNonNullElse(wide, false));
         if (denseRegion != null) {
             if (denseRegion.size() < 3
                     || denseRegion.size() > 4

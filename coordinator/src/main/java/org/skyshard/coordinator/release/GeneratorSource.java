@@ -49,7 +49,7 @@ final class GeneratorSource implements LoadSource {
                 .setGenerator(generatorOptions)
                 .setOverlapDegrees(HollisSchema.OVERLAP_DEGREES)
                 .addAllChunkStarts(chunks.getStarts());
-        for (TableSchema table : HollisSchema.TABLES) {
+        for (TableSchema table : generator.getTables()) {
             TablePlan.Builder plan = context.addTablesBuilder().setSchema(TableEntries.toEntry(table));
             if (table.kind() == TableKind.PARTITIONED) {
                 plan.getSchemaBuilder().setRowCount(generatorOptions.getObjectCount());

@@ -309,7 +309,7 @@ class ReleaseLoadTest {
     void generatedReleaseMatchesItsTotalsAndSurvivesExport(@TempDir Path output) throws IOException {
         cluster.getReleases()
                 .startGeneration(new GenerateRequest(
-                        "generated", 2000, 3L, 4.0, 100, 0.05, null, new LoadOptions(1, 100_000L, null)));
+                        "generated", 2000, 3L, 4.0, 100, 0.05, null, null, new LoadOptions(1, 100_000L, null)));
         StoredRelease generated = cluster.readRelease("generated");
         assertThat(cluster.waitForLoad("generated").totals())
                 .containsEntry(

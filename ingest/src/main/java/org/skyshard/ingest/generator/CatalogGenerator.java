@@ -2,9 +2,11 @@ package org.skyshard.ingest.generator;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
@@ -26,8 +28,8 @@ public final class CatalogGenerator {
         void addEntry(long key, int chunk, int row);
     }
 
-    public static final double OBJECT_ROW_BYTES = 165;
-    public static final double DETECTION_ROW_BYTES = 62;
+    private static final double OBJECT_ROW_BYTES = 165;
+    private static final double DETECTION_ROW_BYTES = 62;
 
     private static final long MAXIMUM_OBJECT_COUNT = 1L << 40;
     private static final int MAXIMUM_VISIT_COUNT = 20_000_000;
@@ -46,9 +48,21 @@ public final class CatalogGenerator {
         visits = new Visits(options);
     }
 
+    public List<TableSchema> getTables() {
+        return options.getWide()
+                ? List.of(
+                        MeasurementVariants.OBJECT.widenSchema(),
+                        MeasurementVariants.DETECTION.widenSchema(),
+                        HollisSchema.VISIT)
+                : HollisSchema.TABLES;
+    }
+
     /** See {@link ByteDistribution#estimateBytes}. */
     public double estimateBytes(long startIndex, long endIndex) {
-        return (OBJECT_ROW_BYTES + options.getMeanDetectionCount() * DETECTION_ROW_BYTES)
+        double objectBytes = OBJECT_ROW_BYTES + (options.getWide() ? MeasurementVariants.OBJECT.getAddedRowBytes() : 0);
+        double detectionBytes =
+                DETECTION_ROW_BYTES + (options.getWide() ? MeasurementVariants.DETECTION.getAddedRowBytes() : 0);
+        return (objectBytes + options.getMeanDetectionCount() * detectionBytes)
                 * (positions.countBefore(endIndex) - positions.countBefore(startIndex));
     }
 
@@ -80,10 +94,10 @@ public final class CatalogGenerator {
                 });
         DetectionSource detections = new DetectionSource(options, ids, visits, objects);
         return new ChunkRows(
-                new ObjectSource(options, ids, objects),
-                new ObjectSource(options, ids, overlap),
+                widenRows(new ObjectSource(options, ids, objects), MeasurementVariants.OBJECT),
+                widenRows(new ObjectSource(options, ids, overlap), MeasurementVariants.OBJECT),
                 detections.getOffsets(),
-                detections);
+                widenRows(detections, MeasurementVariants.DETECTION));
     }
 
     public BatchSource generateVisits() {
@@ -129,6 +143,10 @@ public final class CatalogGenerator {
                 "SELECT SUM(detection_count) FROM object", BigInteger.valueOf(childCount),
                 "SELECT COUNT(*) FROM detection", BigInteger.valueOf(childCount + unknownParentCount + nullParentCount),
                 "SELECT COUNT(object_id) FROM detection", BigInteger.valueOf(childCount + unknownParentCount));
+    }
+
+    private BatchSource widenRows(BatchSource rows, MeasurementVariants variants) {
+        return options.getWide() ? variants.widenRows(rows, options.getSeed()) : rows;
     }
 
     private static void checkOptions(GeneratorOptions options) {

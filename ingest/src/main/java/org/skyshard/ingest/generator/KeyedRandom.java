@@ -17,7 +17,8 @@ final class KeyedRandom {
         SOURCES,
         DETECTIONS,
         ORPHANS,
-        VISITS
+        VISITS,
+        VARIANTS
     }
 
     private static final long INCREMENT = 0x9E3779B97F4A7C15L;

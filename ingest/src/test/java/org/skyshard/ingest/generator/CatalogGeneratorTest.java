@@ -56,6 +56,24 @@ class CatalogGeneratorTest {
     }
 
     @Test
+    void wideRowsExtendTheNarrowRowsForEveryChunkMap() {
+        GeneratorOptions options = OPTIONS.toBuilder().setObjectCount(300).build();
+        CatalogGenerator generator =
+                new CatalogGenerator(options.toBuilder().setWide(true).build());
+        List<Chunk> narrow = generateChunks(new CatalogGenerator(options), ChunkPlanner.createGrid(0));
+        List<Chunk> wide = generateChunks(generator, ChunkPlanner.createGrid(0));
+        assertThat(generator.getTables().stream().map(table -> table.columns().size()))
+                .containsExactly(1000, 58, 10);
+        assertThat(collectRows(wide, Chunk::objects).stream().map(row -> row.subList(0, 45)))
+                .containsExactlyElementsOf(collectRows(narrow, Chunk::objects));
+        assertThat(collectRows(wide, Chunk::detections).stream().map(row -> row.subList(0, 17)))
+                .containsExactlyElementsOf(collectRows(narrow, Chunk::detections));
+        assertThat(collectRows(wide, Chunk::objects))
+                .allMatch(row -> row.size() == 1000 && new HashSet<>(row).size() > 400)
+                .isEqualTo(collectRows(generateChunks(generator, ChunkPlanner.createGrid(1)), Chunk::objects));
+    }
+
+    @Test
     void ordersObjectsByPositionAndDetectionsByParent() {
         ChunkMap chunks = ChunkPlanner.createGrid(1);
         List<Chunk> generated = generateChunks(GENERATOR, chunks);

@@ -40,6 +40,7 @@ final class LoadSettings {
                 300,
                 0.01,
                 null,
+                null,
                 createLoadOptions());
     }
 }

@@ -111,7 +111,8 @@ class ReleaseCrashTest {
             ReleaseClient releases = new ReleaseClient(client);
             for (int variant = 0; variant < 2; variant++) {
                 releases.generateRelease(
-                        new GenerateRequest(getName(variant), 1000, (long) variant, 5.0, 100, null, null, OPTIONS),
+                        new GenerateRequest(
+                                getName(variant), 1000, (long) variant, 5.0, 100, null, null, null, OPTIONS),
                         _ -> {});
                 releases.publishRelease(getName(variant));
                 rowsByVariant.add(client.fetchRows(QUERY));

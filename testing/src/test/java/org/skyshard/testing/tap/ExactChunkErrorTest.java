@@ -47,7 +47,8 @@ class ExactChunkErrorTest {
                 TapClient client = new TapClient(cluster.getUrl(0))) {
             ReleaseClient releases = new ReleaseClient(client);
             releases.generateRelease(
-                    new GenerateRequest("dr1", 20_000, 1L, 1.0, 100, null, null, new LoadOptions(2, null, 1)), _ -> {});
+                    new GenerateRequest("dr1", 20_000, 1L, 1.0, 100, null, null, null, new LoadOptions(2, null, 1)),
+                    _ -> {});
             releases.publishRelease("dr1");
             List<ReleaseContents.Chunk> chunks = releases.listChunks("dr1");
             List<String> downIds = chunks.getFirst().replicas();

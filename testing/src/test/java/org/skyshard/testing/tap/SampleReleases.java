@@ -42,7 +42,8 @@ final class SampleReleases {
     static void publishSurvey(TapClient client) {
         ReleaseClient releases = new ReleaseClient(client);
         releases.generateRelease(
-                new GenerateRequest("dr1", 20_000, 1L, 5.0, null, null, null, new LoadOptions(1, null, 1)), _ -> {});
+                new GenerateRequest("dr1", 20_000, 1L, 5.0, null, null, null, null, new LoadOptions(1, null, 1)),
+                _ -> {});
         releases.publishRelease("dr1");
     }
 }
