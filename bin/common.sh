@@ -34,14 +34,37 @@ require_maven() {
     exit_with_error "building needs Apache Maven 3.8 or newer; run 'apt-get install maven' or 'brew install maven'"
 }
 
+compute_source_checksum() (
+  cd "$SKYSHARD_HOME" && find {,*/}pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum
+)
+
+# Returns 1 if cli/target/lib is missing, or if a source or source directory is newer and the sources' contents differ.
+are_libraries_current() {
+  local directory=$SKYSHARD_HOME/cli/target/lib
+  local jars=("$directory"/skyshard-cli-*.jar)
+  [[ -f ${jars[0]} ]] || return 1
+  [[ -z $(find "$SKYSHARD_HOME"/{,*/}pom.xml "$SKYSHARD_HOME"/*/src/main -newermc "${jars[0]}" -print -quit) ]] ||
+    compute_source_checksum | cmp --silent - "$directory/sources.checksum"
+}
+
+# Commands that start together build once.
+ensure_libraries() {
+  are_libraries_current || {
+    flock 9
+    are_libraries_current || build_libraries
+  } 9<"$SKYSHARD_HOME/pom.xml"
+}
+
 # Builds cli/target/lib without tests and static analysis.
 build_libraries() {
   require_maven
-  local log_file=$SKYSHARD_HOME/target/launcher-build.log
+  local log_file=$SKYSHARD_HOME/target/launcher-build.log source_checksum
+  source_checksum=$(compute_source_checksum)
   mkdir -p "$SKYSHARD_HOME/target"
   echo "Building Skyshard, which takes a few minutes the first time (log: $log_file)" >&2
   (cd "$SKYSHARD_HOME" && mvn --batch-mode --threads 1C --projects cli --also-make -Dmaven.test.skip=true \
     "-Derrorprone.options=-Xplugin:ErrorProne -XepExcludedPaths:.* -XepOpt:NullAway:AnnotatedPackages=org.skyshard" \
     package) >"$log_file" 2>&1 </dev/null ||
     exit_with_error "the build failed: $(grep -m 1 '^\[ERROR\] .*\(Failed\|java\)' "$log_file") (log: $log_file)"
+  echo "$source_checksum" >"$SKYSHARD_HOME/cli/target/lib/sources.checksum"
 }
