@@ -77,6 +77,7 @@ Parquet input goes through Hardwood, which needs no Hadoop classes; no other Par
 | Hardwood cannot project a column with a dot in its name, even by index. | Such files are read with all columns. |
 | STIL turns a malformed ECSV or VOTable cell into NULL, and reads ECSV as ASCII. | ECSV rows use the CSV parser; a SAX filter restores malformed VOTable cells so that they fail. |
 | Astropy writes a binary VOTable boolean as 0x08, and STIL tests 0x80, so true would load as false. | The whole byte is read. |
+| STIL scales 8-bit, 16-bit and REAL FITS columns in single precision (2459001.734 became 2459001.75), streams `?` for variable-length arrays, and ignores TNULL in arrays. Its random-access reader would fix only the second, and by its source returns half of a complex array. | STIL parses the header; the cells of binary tables are decoded here. A table is now also split by rows. |
 | FastCSV accepts an unclosed quote, and puts the rest of the file in one field. | A marker line is appended, and must arrive as its own row. |
 | FastCSV joins two rows after a bare carriage return inside quotes, in a file with LF line ends. | Not fixed; the field count check rejects the file. |
 | A 558 MB CSV file used one core in all three passes: 2.9, 1.9 and 4.7 s. | The first pass records splits, and the other two took 0.4 and 1.1 s. That run was on a busier machine, where the first took 5.3 s. |

@@ -6,15 +6,22 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.ColumnNames;
 import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
+import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.storage.TableEntries;
+import org.skyshard.storage.TableEntry;
 
 /** Converts input files and their layouts to and from messages. */
 public final class InputSplits {
@@ -60,17 +67,33 @@ public final class InputSplits {
                 split.getColumnar());
     }
 
-    /** The unit of the phase INSPECT. */
-    public static UnitResult inspectFile(InputSplit file) {
+    /** See {@link TableFiles#read}. */
+    public static void readSplit(InputSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        HivePartitions.readSplit(
+                getFile(split), toFileSplit(split), columns, split.getPartitionColumnsList(), consumer);
+    }
+
+    /** Returns a message that holds only the columns. */
+    public static TableEntry toEntry(List<ColumnSchema> columns) {
+        return TableEntries.toEntry(new TableSchema("", TableKind.ATTACHED, "", columns, 0, 0, 0, "", 0, List.of()));
+    }
+
+    /** The unit of the phase INSPECT. It adds those of the table's {@code partitionColumns} that the file lacks. */
+    public static UnitResult inspectFile(InputSplit file, List<ColumnSchema> partitionColumns) {
         checkUnchanged(file);
         FileLayout layout = TableFiles.inspect(getFile(file));
         UnitResult.Builder result = UnitResult.newBuilder()
                 .addAllUntypedColumns(layout.untypedColumns())
                 .putAllTypeErrors(layout.typeErrors());
-        TableSchema columns = new TableSchema("", TableKind.ATTACHED, "", layout.columns(), 0, 0, 0, "", 0, List.of());
-        result.setFileSchema(TableEntries.toEntry(columns));
+        List<String> storedNames = ColumnNames.getNames(layout.columns());
+        List<ColumnSchema> addedColumns = partitionColumns.stream()
+                .filter(column -> ColumnNames.find(storedNames, column.name()) < 0)
+                .toList();
+        result.setFileSchema(toEntry(
+                Stream.concat(layout.columns().stream(), addedColumns.stream()).toList()));
         for (FileSplit split : layout.splits()) {
             result.addSplits(file.toBuilder()
+                    .addAllPartitionColumns(ColumnNames.getNames(addedColumns))
                     .setFirstRow(split.firstRow())
                     .setRowCount(split.rowCount())
                     .setStartByte(split.startByte())

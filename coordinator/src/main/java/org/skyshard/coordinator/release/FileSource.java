@@ -15,6 +15,7 @@ import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFile;
 
 /** The files of a manifest. Only keys are shuffled by ID; whole rows cross the network once, to their chunks. */
@@ -54,9 +55,14 @@ final class FileSource implements LoadSource {
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
         UnitResult[] inspections = new UnitResult[files.size()];
+        PhaseContext.Builder partitionColumns = PhaseContext.newBuilder();
+        manifest.tables()
+                .forEach(table -> partitionColumns
+                        .addTablesBuilder()
+                        .setSchema(InputSplits.toEntry(HivePartitions.findColumns(table.files()))));
         runner.runPhase(
                 Phase.INSPECT,
-                PhaseContext.getDefaultInstance(),
+                partitionColumns.build(),
                 createUnits(files),
                 (file, result) -> inspections[file] = result);
         InputPlan input = new InputPlan(manifest, files, List.of(inspections), settings);

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.Sphere;
@@ -270,6 +271,37 @@ class ReleaseLoadTest {
         assertThat(cluster.readRelease("reloaded").readRows("t")).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            band=g/night=9 | band=r%2Fi+/night=10 | [[g, 9], [r/i+, 10]] | [VARCHAR, BIGINT]
+            field=007 | field=12 | [[007], [12]] | [VARCHAR]
+            z=1.5 | z=__HIVE_DEFAULT_PARTITION__ | [[1.5], [null]] | [DOUBLE]
+            z=1.5 | z=9007199254740993 | [[1.5], [9007199254740993]] | [VARCHAR]
+            day=1970-01-02/part | other | [[86400000000], [null]] | [TIMESTAMP]
+            ID=5 | ID=6 | [[], []] | []
+            run=5/a | run=5/b | [[], []] | []
+            Norder=0/Dir=0/Npix=4 | Norder=1/Dir=0 | [[], []] | []
+            """)
+    void loadsHivePartitionsAsColumns(String first, String second, String values, String types, @TempDir Path input)
+            throws IOException {
+        Files.writeString(Files.createDirectories(input.resolve(first)).resolve("a.csv"), formatRows(0, 1));
+        Files.writeString(Files.createDirectories(input.resolve(second)).resolve("a.csv"), formatRows(1, 2));
+        cluster.getReleases().startLoad(createRequest(input, "hive"));
+        StoredRelease release = cluster.readRelease("hive");
+        List<List<Object>> rows = release.readRows("t").stream()
+                .sorted(Comparator.comparing(row -> (Long) row.getFirst()))
+                .toList();
+        assertThat(cluster.getReleases().dropRelease("hive")).isTrue();
+        assertThat(rows).extracting(List::getFirst).containsExactly(0L, 1L);
+        assertThat(rows.stream().map(row -> row.subList(3, row.size())).toList())
+                .hasToString(values);
+        assertThat(release.manifest().getSchema().getTable("t").columns().stream()
+                        .skip(3)
+                        .map(ColumnSchema::type)
+                        .toList())
+                .hasToString(types);
+    }
+
     @Test
     void stopsWhenOneUnitCrashesWorkerAfterWorkerAndResumesLater() throws IOException {
         Map<String, CompletableFuture<Void>> crashes = new ConcurrentHashMap<>();
@@ -354,7 +386,7 @@ class ReleaseLoadTest {
 
     private static LoadRequest createRequest(Path input, String release) throws IOException {
         String manifest = "release: " + release
-                + "\ntables:\n- {name: t, kind: partitioned, files: '*.csv', id_column: id, ra_column: ra, dec_column: dec}\n";
+                + "\ntables:\n- {name: t, kind: partitioned, files: '**/*.csv', id_column: id, ra_column: ra, dec_column: dec}\n";
         return new LoadRequest(
                 Files.writeString(input.resolve("release.yaml"), manifest).toString(), null);
     }

@@ -1,19 +1,86 @@
 package org.skyshard.ingest.reader;
 
-import java.io.EOFException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
 import uk.ac.starlink.fits.FitsTableBuilder;
 import uk.ac.starlink.table.TableSink;
 
-/** The first table extension of a FITS file. */
-final class FitsFormat extends StilFormat {
+/** The first table extension of a FITS file. A split of a binary table is a run of rows. */
+final class FitsFormat implements TableFormat {
+    private static final long SPLIT_BYTES = 32 << 20;
+    private static final long MAXIMUM_BATCH_BYTES = 16 << 20;
+
+    private final FitsTable table;
+
+    private FitsFormat(FitsTable table) {
+        this.table = table;
+    }
+
+    static TableFormat detectFormat(TableFile file) throws IOException {
+        FitsTable table = FitsTable.findFirstTable(file);
+        return table.isBinary() ? new FitsFormat(table) : new AsciiFormat(table.extensionIndex());
+    }
+
     @Override
-    void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-        try {
-            new FitsTableBuilder().streamStarTable(stream, sink, null);
-        } catch (EOFException e) {
-            throw file.createError("the FITS file is truncated or has no table extension");
+    public FileLayout inspect(TableFile file) throws IOException {
+        long splitRowCount = file.isCompressed() ? table.rowCount() : Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
+        List<FileSplit> splits = new ArrayList<>();
+        for (long firstRow = 0; firstRow < table.rowCount(); firstRow += splitRowCount) {
+            long rowCount = Math.min(splitRowCount, table.rowCount() - firstRow);
+            long startByte = table.dataOffset() + firstRow * table.rowBytes();
+            splits.add(new FileSplit(
+                    firstRow, rowCount, startByte, startByte + rowCount * table.rowBytes(), false, false));
+        }
+        return new FileLayout(
+                table.describeColumns().stream().map(FitsField::getSchema).toList(), Set.of(), splits);
+    }
+
+    @Override
+    public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            throws IOException {
+        List<FitsField> fields = table.describeColumns();
+        int[] indexes = ColumnNames.findAll(
+                file, fields.stream().map(field -> field.getSchema().name()).toList(), columns);
+        RowCollector collector = new RowCollector(file, split, columns, consumer);
+        ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
+        try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), split.endByte()));
+                FitsHeap heap = table.openHeap(file)) {
+            long flushedBytes = 0;
+            for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
+                rows.readFully(row.array());
+                for (int column = 0; column < indexes.length; column++) {
+                    collector.append(column, fields.get(indexes[column]).readCell(row, heap));
+                }
+                collector.finishRow();
+                long byteCount = rowCount * table.rowBytes() + heap.getReadByteCount();
+                if (byteCount - flushedBytes >= MAXIMUM_BATCH_BYTES) {
+                    collector.flush();
+                    flushedBytes = byteCount;
+                }
+            }
+        }
+        collector.flush();
+    }
+
+    /** An ASCII table extension. */
+    static final class AsciiFormat extends StilFormat {
+        private final int extensionIndex;
+
+        private AsciiFormat(int extensionIndex) {
+            this.extensionIndex = extensionIndex;
+        }
+
+        @Override
+        void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
+            new FitsTableBuilder().streamStarTable(stream, sink, Integer.toString(extensionIndex));
         }
     }
 }

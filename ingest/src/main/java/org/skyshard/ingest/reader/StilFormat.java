@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.table.ColumnInfo;
 import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableSink;
 
 /** A format that the STIL library streams row by row. An array cell becomes text, such as {@code [1.0, 2.5]}. */
-abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTableFormat {
+abstract sealed class StilFormat implements TableFormat permits FitsFormat.AsciiFormat, VoTableFormat {
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 
@@ -111,7 +110,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTa
         return sink.rowCount;
     }
 
-    private static ColumnSchema describeColumn(ColumnInfo column, int index) {
+    static ColumnSchema describeColumn(ColumnInfo column, int index) {
         DataType type = switch (column.getContentClass().getSimpleName()) {
             case "Boolean" -> DataType.BOOLEAN;
             case "Byte", "Short" -> DataType.SMALLINT;
@@ -119,11 +118,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat, VoTa
             case "Long" -> DataType.BIGINT;
             case "Float" -> DataType.REAL;
             case "Double" -> DataType.DOUBLE;
-            // STIL gives a FITS unsigned 64-bit column as text, marked with its offset.
-            case "String" ->
-                column.getAuxDatum(BintableStarTable.LONGOFF_INFO) != null
-                        ? DataType.DECIMAL
-                        : "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
+            case "String" -> "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
             default -> DataType.VARCHAR;
         };
         String name = getText(column.getName());

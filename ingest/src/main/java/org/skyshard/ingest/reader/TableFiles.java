@@ -59,7 +59,7 @@ public final class TableFiles {
         }
     }
 
-    /** Finds the columns and splits. This reads only the footer of a Parquet file, and all of any other file. */
+    /** Finds the columns and splits. This reads only the metadata of Parquet and binary FITS, and all of any other file. */
     public static FileLayout inspect(TableFile file) {
         FileLayout layout;
         try {
@@ -120,7 +120,7 @@ public final class TableFiles {
             return new ParquetFormat();
         }
         if (signature.startsWith("SIMPLE  =")) {
-            return new FitsFormat();
+            return FitsFormat.detectFormat(file);
         }
         if (signature.startsWith("PK\3\4")) {
             throw file.createError("this is a ZIP archive or a spreadsheet; extract it, or save it as CSV");

@@ -8,7 +8,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 
-/** The reader of one file format. Stateless. */
+/** The reader of one file format. Immutable. */
 interface TableFormat {
     FileLayout inspect(TableFile file) throws IOException;
 

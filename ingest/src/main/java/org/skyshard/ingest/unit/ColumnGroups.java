@@ -12,8 +12,8 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.spill.SpillFile;
-import org.skyshard.ingest.reader.FileSplit;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.reader.TableFiles;
 
 /**
@@ -28,15 +28,15 @@ final class ColumnGroups {
 
     /** Has the contract of {@link TableFiles#read}. */
     static void readSplit(
-            TableFile file,
-            FileSplit split,
-            List<ColumnSchema> columns,
-            ExecutionContext context,
-            Consumer<Batch> consumer) {
-        int groupSize =
-                Math.clamp(2 * context.getMemory().getLimitBytes() / split.estimateColumnMemory(), 1, columns.size());
+            InputSplit split, List<ColumnSchema> columns, ExecutionContext context, Consumer<Batch> consumer) {
+        int groupSize = Math.clamp(
+                2
+                        * context.getMemory().getLimitBytes()
+                        / InputSplits.toFileSplit(split).estimateColumnMemory(),
+                1,
+                columns.size());
         if (groupSize == columns.size()) {
-            TableFiles.read(file, split, columns, consumer);
+            InputSplits.readSplit(split, columns, consumer);
             return;
         }
         List<SpillFile> spills = new ArrayList<>();
@@ -46,16 +46,16 @@ final class ColumnGroups {
                 SpillFile spill = new SpillFile(context);
                 spills.add(spill);
                 Rebatcher rebatcher = new Rebatcher(group, BATCH_ROW_COUNT, spill::append);
-                TableFiles.read(file, split, group, rebatcher::append);
+                InputSplits.readSplit(split, group, rebatcher::append);
                 rebatcher.flush();
                 spill.finishWriting();
             }
             spills.forEach(spill -> readers.add(spill.openReader()));
-            for (long row = 0; row < split.rowCount(); row += BATCH_ROW_COUNT) {
+            for (long row = 0; row < split.getRowCount(); row += BATCH_ROW_COUNT) {
                 List<ColumnVector> vectors = new ArrayList<>();
                 readers.forEach(reader ->
                         vectors.addAll(requireNonNull(reader.readBatch()).columns()));
-                consumer.accept(new Batch((int) Math.min(BATCH_ROW_COUNT, split.rowCount() - row), vectors));
+                consumer.accept(new Batch((int) Math.min(BATCH_ROW_COUNT, split.getRowCount() - row), vectors));
             }
         } finally {
             readers.forEach(BatchSource::close);

@@ -46,7 +46,7 @@ final class SegmentReader {
                     reader.acceptSegment(segment);
                 });
         InputSplits.checkUnchanged(split);
-        ColumnGroups.readSplit(reader.file, InputSplits.toFileSplit(split), table.columns(), context, segments::append);
+        ColumnGroups.readSplit(split, table.columns(), context, segments::append);
         segments.flush();
         InputSplits.checkUnchanged(split);
     }

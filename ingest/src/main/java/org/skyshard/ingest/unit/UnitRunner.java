@@ -101,7 +101,10 @@ public final class UnitRunner {
     private static UnitResult computeResult(
             LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) {
         return switch (phase.getContext().getKey().getPhase()) {
-            case INSPECT -> InputSplits.inspectFile(request.getSplits(0));
+            case INSPECT ->
+                InputSplits.inspectFile(
+                        request.getSplits(0),
+                        phase.getTable(request.getSplits(0).getTable()).columns());
             case READ_KEYS -> new KeyReader(phase, request.getSplits(0), output).readKeys(resources);
             case RESOLVE_KEYS -> new KeyResolver(phase, request.getTable(), request.getPartition()).resolveKeys(output);
             case ROUTE_ROWS -> new RowRouter(phase, request.getSplits(0), output).routeRows(resources);

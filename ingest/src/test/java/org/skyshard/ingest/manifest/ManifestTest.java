@@ -19,6 +19,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFile;
 
 class ManifestTest {
@@ -131,8 +132,8 @@ class ManifestTest {
                 manifest,
                 manifest.tables().stream()
                         .map(table -> table.files().stream()
-                                .map(file -> InputSplits.toLayout(
-                                        InputSplits.inspectFile(InputSplits.describeFile(0, file))))
+                                .map(file -> InputSplits.toLayout(InputSplits.inspectFile(
+                                        InputSplits.describeFile(0, file), HivePartitions.findColumns(table.files()))))
                                 .toList())
                         .toList());
     }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.MemoryBudget;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
 import org.skyshard.ingest.reader.TableFile;
@@ -38,7 +40,9 @@ class ColumnGroupsTest {
         TableFiles.read(file, split, layout.columns(), batch -> expected.addAll(Batches.toRows(batch)));
         try (UnitResources resources = new UnitResources(
                 new MemoryBudget(split.estimateColumnMemory(), null), new LocalFileStore(directory, 0))) {
-            ColumnGroups.readSplit(file, split, layout.columns(), resources, batch -> {
+            InputSplit input = InputSplits.inspectFile(InputSplits.describeFile(0, file), List.of())
+                    .getSplits(0);
+            ColumnGroups.readSplit(input, layout.columns(), resources, batch -> {
                 assertThat(resources.getDirectory()).isNotEmptyDirectory();
                 actual.addAll(Batches.toRows(batch));
             });

@@ -1,0 +1,87 @@
+package org.skyshard.ingest.reader;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import uk.ac.starlink.fits.BintableStarTable;
+import uk.ac.starlink.fits.FitsHeader;
+import uk.ac.starlink.fits.FitsUtil;
+import uk.ac.starlink.fits.InputFactory;
+import uk.ac.starlink.fits.WideFits;
+import uk.ac.starlink.table.StarTable;
+import uk.ac.starlink.table.storage.MemoryByteStore;
+
+/**
+ * The header of a FITS table extension, as STIL parses it.
+ *
+ * @param dataOffset the offset of the first row in the decompressed file
+ */
+record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long rowCount, int rowBytes) {
+    /** The limit on a row, and on a variable-length array. */
+    static final int MAXIMUM_ROW_BYTES = 16 << 20;
+
+    /** Skips images, including the tile-compressed ones, which are stored as binary tables. */
+    static FitsTable findFirstTable(TableFile file) throws IOException {
+        try (InputStream stream = file.openStream()) {
+            long offset = 0;
+            for (int index = 0; ; index++) {
+                FitsHeader header = FitsUtil.readHeader(stream);
+                offset += header.getHeaderByteCount();
+                if (String.valueOf(header.getStringValue("XTENSION")).matches("(BIN)?TABLE")
+                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE"))) {
+                    return createTable(file, header, index, offset);
+                }
+                stream.skipNBytes(header.getDataByteCount());
+                offset += header.getDataByteCount();
+            }
+        } catch (EOFException e) {
+            throw file.createError("the FITS file is truncated or has no table extension");
+        }
+    }
+
+    private static FitsTable createTable(TableFile file, FitsHeader header, int extensionIndex, long dataOffset)
+            throws IOException {
+        if (Boolean.TRUE.equals(header.getBooleanValue("ZTABLE"))) {
+            throw file.createError("the FITS table is tile-compressed; decompress it with funpack");
+        }
+        long rowBytes = header.getRequiredLongValue("NAXIS1");
+        long rowCount = header.getRequiredLongValue("NAXIS2");
+        if (rowCount < 0 || rowBytes < Long.signum(rowCount) || rowBytes > MAXIMUM_ROW_BYTES) {
+            throw file.createError("the FITS table declares " + rowCount + " rows of " + rowBytes
+                    + " bytes; a row must have 1 to " + MAXIMUM_ROW_BYTES + " bytes");
+        }
+        if (!file.isCompressed() && (double) rowCount * rowBytes > (double) (Files.size(file.path()) - dataOffset)) {
+            throw file.createError("the FITS file is truncated: its table declares " + rowCount + " rows");
+        }
+        return new FitsTable(header, extensionIndex, dataOffset, rowCount, (int) rowBytes);
+    }
+
+    boolean isBinary() {
+        return "BINTABLE".equals(header.getStringValue("XTENSION"));
+    }
+
+    /** Requires {@link #isBinary}. */
+    List<FitsField> describeColumns() throws IOException {
+        // A factory with random access keeps STIL from logging that it cannot read variable-length arrays.
+        InputFactory noData = InputFactory.createByteStoreFactory(new MemoryByteStore());
+        try (StarTable table = BintableStarTable.createTable(header, noData, WideFits.DEFAULT)) {
+            List<FitsField> fields = new ArrayList<>();
+            for (int index = 0, offset = 0; index < table.getColumnCount(); index++) {
+                fields.add(new FitsField(table.getColumnInfo(index), index, offset));
+                offset += fields.getLast().getWidth();
+            }
+            return fields;
+        }
+    }
+
+    FitsHeap openHeap(TableFile file) {
+        long tableBytes = rowCount * rowBytes;
+        long heapOffset = Objects.requireNonNullElse(header.getLongValue("THEAP"), tableBytes);
+        long dataBytes = tableBytes + Objects.requireNonNullElse(header.getLongValue("PCOUNT"), 0L);
+        return new FitsHeap(file, dataOffset + heapOffset, dataBytes - heapOffset);
+    }
+}

@@ -1,0 +1,119 @@
+package org.skyshard.ingest.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batches;
+
+class FitsFormatTest {
+    @TempDir
+    Path directory;
+
+    /** Each case is one cell: its column's cards, the row and the heap in hexadecimal, and the expected value. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TFORM1='I' TSCAL1=0.001 TZERO1=2459000.5 | 04d2 | "" | DOUBLE | 2459001.734
+            TFORM1='B' TSCAL1=0.25 TZERO1=16777216 | ff | "" | DOUBLE | 1.677727975E7
+            TFORM1='E' TZERO1=2459000 | 3d800000 | "" | DOUBLE | 2459000.0625
+            TFORM1='I' TSCAL1=1.0D-3 TNULL1=-1 | ffff | "" | DOUBLE | null
+            TFORM1='2I' TSCAL1=0.001 TZERO1=2459000.5 TNULL1=7 | 04d20007 | "" | VARCHAR | [2459001.734, null]
+            TFORM1='B' TZERO1=-128 | 00 | "" | SMALLINT | -128
+            TFORM1='I' TZERO1=32768 | 7fff | "" | INTEGER | 65535
+            TFORM1='I' TZERO1=5000000000 | 0001 | "" | BIGINT | 5000000001
+            TFORM1='J' TZERO1=9007199254740992 | 00000001 | "" | BIGINT | 9007199254740993
+            TFORM1='K' TZERO1=9223372036854775808 | 7fffffffffffffff | "" | DECIMAL | 18446744073709551615
+            TFORM1='K' TZERO1=9.223372036854776E18 | 8000000000000001 | "" | DECIMAL | 1
+            TFORM1='I' TZERO1=32768 TNULL1=32767 | 7fff | "" | INTEGER | null
+            TFORM1='I' TZERO1=32768 TNULL1=65535 | 7fff | "" | INTEGER | null
+            TFORM1='J' TZERO1=2147483648 TNULL1=999999 | 800f423f | "" | BIGINT | null
+            TFORM1='3L' | 544600 | "" | VARCHAR | [true, false, null]
+            TFORM1='3X' | a0 | "" | VARCHAR | [true, false, true]
+            TFORM1='4A' | c3a92000 | "" | VARCHAR | é
+            TFORM1='4A' TDIM1='(2,2)' | 61626320 | "" | VARCHAR | [ab, c]
+            TFORM1='PE(2)' | 0000000200000001 | 003fc00000c0000000 | VARCHAR | [1.5, -2.0]
+            TFORM1='PE()' | 0000000000000000 | "" | VARCHAR | []
+            TFORM1='1PA(3)' THEAP=10 | 0000000300000000 | 00004d3331 | VARCHAR | M31
+            TFORM1='PC(1)' | 0000000100000000 | 3fc00000c0000000 | VARCHAR | [1.5, -2.0]
+            TFORM1='QI(1)' TSCAL1=0.001 TZERO1=2459000.5 | 00000000000000010000000000000000 | 04d2 | VARCHAR | [2459001.734]
+            """)
+    void readsCell(String cards, String row, String heap, DataType type, String expected) throws IOException {
+        byte[] bytes = createFile(
+                cards, 1, HexFormat.of().parseHex(row), HexFormat.of().parseHex(heap));
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(bytes);
+        }
+        for (byte[] contents : List.of(bytes, compressed.toByteArray())) {
+            TableFiles.Table table = readTable(contents);
+            assertThat(table.columns().getFirst().type()).isEqualTo(type);
+            assertThat(String.valueOf(table.batches().getFirst().getColumn(0).getObject(0)))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void splitsHoldEveryRowOnce() throws IOException {
+        int rowCount = 5000;
+        ByteBuffer rows = ByteBuffer.allocate(rowCount * 8000);
+        IntStream.range(0, rowCount).forEach(row -> rows.put(row * 8000, ("r" + row).getBytes(StandardCharsets.UTF_8)));
+        TableFiles.Table table = readTable(createFile("TFORM1='8000A'", rowCount, rows.array(), new byte[0]));
+        assertThat(TableFiles.inspect(new TableFile(directory.resolve("t"), "t"))
+                        .splits())
+                .hasSize(2);
+        assertThat(table.batches().stream()
+                        .flatMap(batch -> Batches.toRows(batch).stream())
+                        .toList())
+                .isEqualTo(IntStream.range(0, rowCount)
+                        .mapToObj(row -> List.of("r" + row))
+                        .toList());
+    }
+
+    @Test
+    void rejectsArraysOutsideTheHeapAndCompressedTables() {
+        byte[] descriptor = HexFormat.of().parseHex("0000000200000000");
+        assertThatThrownBy(() -> readTable(createFile("TFORM1='PE(2)'", 1, descriptor, new byte[4])))
+                .hasMessageContaining("column x has an array of 8 bytes at offset 0, beyond the FITS heap of 4 bytes");
+        assertThatThrownBy(() -> readTable(createFile("TFORM1='PB(2)' ZTABLE=T", 1, descriptor, new byte[4])))
+                .hasMessageContaining("funpack");
+    }
+
+    private TableFiles.Table readTable(byte[] bytes) throws IOException {
+        return TableFiles.readTable(Files.write(directory.resolve("t"), bytes), "t", Long.MAX_VALUE);
+    }
+
+    private static byte[] createFile(String cards, int rowCount, byte[] rows, byte[] heap) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.writeBytes(formatHeader("SIMPLE=T BITPIX=8 NAXIS=0"));
+        output.writeBytes(formatHeader("XTENSION='BINTABLE' BITPIX=8 NAXIS=2 NAXIS1=" + rows.length / rowCount
+                + " NAXIS2=" + rowCount + " PCOUNT=" + heap.length + " GCOUNT=1 TFIELDS=1 TTYPE1='x' " + cards));
+        output.writeBytes(rows);
+        output.writeBytes(heap);
+        output.writeBytes(new byte[Math.floorMod(-output.size(), 2880)]);
+        return output.toByteArray();
+    }
+
+    private static byte[] formatHeader(String cards) {
+        String text = Arrays.stream(cards.split(" "))
+                .map(card -> String.format("%-8s= %-70s", (Object[]) card.split("=")))
+                .collect(Collectors.joining("", "", "END"));
+        return String.format("%-2880s", text).getBytes(StandardCharsets.US_ASCII);
+    }
+}
