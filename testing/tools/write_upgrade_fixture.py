@@ -1,0 +1,140 @@
+"""Writes the archive that UpgradeTest opens: the stored state of a small cluster, with its answers.
+
+Usage: write_upgrade_fixture.py SKYSHARD PORT ARCHIVE, where SKYSHARD is bin/skyshard of a released checkout.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+import time
+import zipfile
+from pathlib import Path
+
+import duckdb
+import requests
+
+OBJECT_ROWS = """
+SELECT i * 1000003 - 7 AS object_id, (CASE WHEN i < 1100 THEN 44.6 ELSE 200 END + i % 50 / 64)::DOUBLE AS ra,
+    (i // 50 / 64 - 0.02)::DOUBLE AS dec, nullif(i % 3, 2)::BOOLEAN AS flag, nullif(i % 9 - 4, 0)::SMALLINT AS grade,
+    (i * 7919 - 99)::INTEGER AS serial, (nullif(i % 700, 5) / 8)::REAL AS flux, 'é' || nullif(i % 400, 7) AS label,
+    TIMESTAMP '2024-01-31' + INTERVAL (nullif(i, 11) * 1001) MILLISECOND AS observed,
+    nullif(i - 600, 3)::DECIMAL(38, 0) * 100000000000000000000 AS total
+FROM range(1200) AS t(i)"""
+TABLES = {
+    "object": OBJECT_ROWS.replace("44.6", "20"),
+    "detection": """
+SELECT i AS detection_id, nullif(i // 4, 1210) * 1000003 - 7 AS object_id, ['g', 'r', NULL][i % 3 + 1] AS band,
+    (60000 + i % 37 / 4)::DOUBLE AS mjd, (nullif(i % 2000, 9) / 4)::REAL AS flux FROM range(4900) AS t(i)""",
+    "star": f"SELECT 'J' || serial AS name, ra, dec FROM ({OBJECT_ROWS}) LIMIT 150",
+    "filter": "SELECT * FROM (VALUES ('g', 480), ('r', 620)) AS t(band, wavelength)",
+}
+MANIFEST = """
+release: dr1
+tables:
+  - {name: object, kind: partitioned, files: [object.parquet], id_column: object_id, ra_column: ra, dec_column: dec}
+  - {name: detection, kind: child, files: [detection.parquet], parent: object, parent_id_column: object_id,
+     columns: [{name: flux, unit: nJy, ucd: phot.flux, description: PSF flux}]}
+  - {name: star, kind: partitioned, files: [star.parquet], id_column: name, ra_column: ra, dec_column: dec}
+  - {name: filters, kind: replicated, files: [filter.parquet]}
+"""
+ALL_OBJECTS = "SELECT * FROM object ORDER BY object_id"
+QUERIES = [
+    ALL_OBJECTS,
+    "SELECT * FROM detection ORDER BY detection_id",
+    "SELECT * FROM star ORDER BY name",
+    "SELECT * FROM filters ORDER BY band",
+    "SELECT * FROM object WHERE object_id IN (-7, 1099003290, 1199003590, 5) ORDER BY object_id",
+    "SELECT * FROM detection WHERE object_id IN (1099003290, 1205003608) ORDER BY detection_id",
+    "SELECT * FROM star WHERE name = 'J7820'",
+    "SELECT grade, COUNT(*), SUM(d.flux) FROM object o JOIN detection d USING (object_id) GROUP BY 1 ORDER BY 1",
+    "SELECT COUNT(*) FROM star a JOIN star b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.016",
+    "SELECT column_name, unit, ucd, description FROM TAP_SCHEMA.columns WHERE unit = 'nJy'",
+]
+UPLOAD_QUERY = "SELECT o.* FROM object o JOIN TAP_UPLOAD.ids u ON o.object_id = u.id ORDER BY object_id"
+AGGREGATE_QUERY = "SELECT band, COUNT(*), AVG(flux), VAR_POP(mjd) FROM detection GROUP BY band ORDER BY band"
+# The jobs must not expire while the archive is in use.
+RETENTION = "job.retention=36500d"
+
+
+class Cluster:
+    def __init__(self, executable: str, port: str, directory: Path) -> None:
+        self.executable = executable
+        self.port = port
+        self.directory = str(directory)
+        self.url = f"http://127.0.0.1:{port}"
+
+    def run_command(self, *arguments: str) -> str:
+        return subprocess.run([self.executable, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start_nodes(self) -> None:
+        sizes = "--metadata 1 --coordinators 1 --workers 2 --worker-cores 2 --worker-memory 1g --coordinator-memory 1g"
+        settings = ["--set", RETENTION, "--set", "query.unavailable_grace=1h"]
+        self.run_command("cluster", "start", "--dir", self.directory, "--port", self.port, *sizes.split(), *settings)
+
+    def fetch_answer(self, sql: str) -> str:
+        return self.run_command("query", "--url", self.url, sql)
+
+    def create_job(self, sql: str, phase: str | None) -> str:
+        parameters = {"LANG": "ADQL", "QUERY": sql, "FORMAT": "csv"}
+        upload = {}
+        if "TAP_UPLOAD" in sql:
+            parameters["UPLOAD"] = "ids,param:ids"
+            upload["ids"] = ("ids.csv", "id\n-7\n999996\n3\n")
+        response = requests.post(f"{self.url}/tap/async", parameters, files=upload, timeout=60)
+        response.raise_for_status()
+        if phase:
+            requests.post(f"{response.url}/phase", {"PHASE": phase}, timeout=60).raise_for_status()
+        return response.url.rsplit("/", 1)[1]
+
+    def fetch_result(self, job_id: str) -> str:
+        return self.run_command("job", "result", "--url", self.url, job_id)
+
+    def get_phase(self, job_id: str) -> str:
+        return requests.get(f"{self.url}/tap/async/{job_id}/phase", timeout=60).text
+
+
+def create_jobs(cluster: Cluster) -> list[dict[str, str]]:
+    """Leaves jobs in every phase, and the workers stopped. Returns each job's ID, phase and final result."""
+    completed = [cluster.create_job(sql, "RUN") for sql in (ALL_OBJECTS, UPLOAD_QUERY)]
+    results = {job_id: cluster.fetch_result(job_id) for job_id in completed}
+    results[cluster.create_job(UPLOAD_QUERY, None)] = results[completed[1]]
+    results[cluster.create_job("SELECT absent FROM object", "RUN")] = ""
+    results[cluster.create_job(ALL_OBJECTS, "ABORT")] = ""
+    # Without workers, the first stays EXECUTING, and the second, whose upload is unreadable, stays QUEUED.
+    unfinished = {
+        cluster.create_job(AGGREGATE_QUERY, None): cluster.fetch_answer(AGGREGATE_QUERY),
+        cluster.create_job(UPLOAD_QUERY, None): results[completed[1]],
+    }
+    cluster.run_command("cluster", "stop", "--dir", cluster.directory, "--node", "worker-0", "--node", "worker-1")
+    for job_id in unfinished:
+        requests.post(f"{cluster.url}/tap/async/{job_id}/phase", {"PHASE": "RUN"}, timeout=60).raise_for_status()
+        time.sleep(2)
+    return [{"id": key, "phase": cluster.get_phase(key), "result": csv} for key, csv in (results | unfinished).items()]
+
+
+def write_archive(executable: str, port: str, archive_path: str, directory: Path) -> None:
+    for name, sql in TABLES.items():
+        duckdb.sql(sql).write_parquet(str(directory / f"{name}.parquet"))
+    manifest = directory / "release.yaml"
+    manifest.write_text(MANIFEST)
+    cluster = Cluster(executable, port, directory / "cluster")
+    cluster.start_nodes()
+    try:
+        cluster.run_command("release", "load", str(manifest), "--url", cluster.url, "--grid-order", "0", "--publish")
+        expected = {"queries": {sql: cluster.fetch_answer(sql) for sql in QUERIES}, "jobs": create_jobs(cluster)}
+        cluster.run_command("metadata", "backup", "--dir", cluster.directory, str(directory / "metadata.backup"))
+    finally:
+        cluster.run_command("cluster", "stop", "--dir", cluster.directory)
+    with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("expected.json", json.dumps(expected, indent=1))
+        archive.write(directory / "metadata.backup", "metadata.backup")
+        for path in sorted(Path(cluster.directory).glob("data/worker-*/files/**/*")):
+            if path.is_file():
+                archive.write(path, path.relative_to(cluster.directory))
+        archive.write(Path(cluster.directory, "cluster.json"), "cluster.json")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        write_archive(sys.argv[1], sys.argv[2], sys.argv[3], Path(temporary_directory))
