@@ -134,6 +134,9 @@ public final class PlanFormatter {
                                 .columns()
                                 .get(index)
                                 .name()));
+                if (scan.getRowId()) {
+                    names.add("row_id");
+                }
                 String source = scan.getSource() == Scan.Source.CHUNK_WITH_OVERLAP ? " with overlap" : "";
                 yield "Scan " + scan.getTable() + source + " (" + String.join(", ", names) + ")";
             }

@@ -128,9 +128,15 @@ public final class InMemoryRelease {
         return tableData.computeIfAbsent(rows, _ -> new MemoryTableData(types, List.of(Batches.fromRows(types, rows))));
     }
 
-    ChunkData openChunk(Chunk chunk) {
+    ChunkData openChunk(int chunkId) {
+        Chunk chunk = chunks.get(chunkId);
         Map<Object, Object> sharedValues = new HashMap<>();
         return new ChunkData() {
+            @Override
+            public int getChunkId() {
+                return chunkId;
+            }
+
             @Override
             public TableData getTable(String table) {
                 return getData(table, chunk.rows().get(table));

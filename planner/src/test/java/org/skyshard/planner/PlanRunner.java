@@ -140,7 +140,7 @@ public final class PlanRunner implements FragmentContext {
                     continue;
                 }
                 InMemoryRelease.Chunk chunk = release.getChunks().get(chunkId);
-                ChunkData data = release.openChunk(chunk);
+                ChunkData data = release.openChunk(chunkId);
                 for (Slice slice : cutSlices(stage, chunk)) {
                     FragmentInstance instance = instances.get(random.nextInt(INSTANCE_COUNT));
                     scan.execute(data, slice, List.of(instance));

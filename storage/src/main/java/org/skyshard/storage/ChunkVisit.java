@@ -40,6 +40,7 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
         chunk = manifest.getChunk(chunkId);
     }
 
+    @Override
     public int getChunkId() {
         return chunk.getId();
     }

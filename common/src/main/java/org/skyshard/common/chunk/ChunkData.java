@@ -4,6 +4,8 @@ import java.util.function.Supplier;
 
 /** One visit to one chunk, shared by the threads that execute its slices. */
 public interface ChunkData {
+    int getChunkId();
+
     /** Returns a partitioned table's rows in order-29 HEALPix order, or a child table's rows in parent order. */
     TableData getTable(String table);
 

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 
@@ -16,7 +18,11 @@ import org.skyshard.executor.operator.Selection;
  * opened when first requested, and decoded on every request.
  */
 public final class TableRowBatch implements RowBatch {
+    /** The index of a virtual BIGINT column: the chunk ID in the high half, and the row's index in the low half. */
+    static final int ROW_ID_COLUMN = Integer.MAX_VALUE;
+
     private @Nullable TableData table;
+    private long firstRowId;
     private int idColumn;
     private final RowSelection allRows = new RowSelection();
     private @Nullable ColumnReader[] readers = new ColumnReader[0];
@@ -32,8 +38,9 @@ public final class TableRowBatch implements RowBatch {
     }
 
     /** Moves to another table, and reuses the arrays of the readers so far. */
-    public void attachTable(TableData newTable, int newIdColumn) {
+    public void attachTable(TableData newTable, int newIdColumn, int chunkId) {
         detachTable();
+        firstRowId = (long) chunkId << Integer.SIZE;
         table = newTable;
         idColumn = newIdColumn;
     }
@@ -84,6 +91,11 @@ public final class TableRowBatch implements RowBatch {
 
     @Override
     public ColumnVector getColumn(int index, Selection rows) {
+        if (index == ROW_ID_COLUMN) {
+            long[] rowIds = new long[getRowCount()];
+            Arrays.setAll(rowIds, row -> firstRowId + firstRow + row);
+            return new LongColumn(rowIds, null);
+        }
         long startNanos = System.nanoTime();
         try {
             ColumnReader reader = getReader(index);

@@ -22,6 +22,7 @@ import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Scan;
 
 /** Compiles a view (see {@link ViewPlan}) into one condition and a list of columns over the rows of its source. */
 final class ViewCompiler {
@@ -47,10 +48,14 @@ final class ViewCompiler {
         List<Node> columns = new ArrayList<>(source.getOutputTypesCount());
         for (int column = 0; column < source.getOutputTypesCount(); column++) {
             columns.add(inputGraph.getInputNode(
-                    source.hasScan() ? source.getScan().getColumns(column) : column,
+                    source.hasScan() ? getTableColumn(source.getScan(), column) : column,
                     PlanTypes.toDataType(source.getOutputTypes(column))));
         }
         return columns;
+    }
+
+    private static int getTableColumn(Scan scan, int outputIndex) {
+        return outputIndex < scan.getColumnsCount() ? scan.getColumns(outputIndex) : TableRowBatch.ROW_ID_COLUMN;
     }
 
     /** Returns the node's columns, and adds the conditions for its rows to {@code conjuncts}. */

@@ -133,6 +133,7 @@ final class ViewPlan {
         PlanNode source = findSource(node.getInputs(1));
         int keyColumn = traceColumn(node.getInputs(1), node.getJoin().getRightKeys(key));
         if (!isScan(source, Scan.Source.REPLICATED)
+                || source.getScan().getRowId()
                 || keyColumn == NO_COLUMN
                 || !isInteger(source.getOutputTypes(keyColumn))
                 || hasEqualNulls(node.getJoin(), key)) {

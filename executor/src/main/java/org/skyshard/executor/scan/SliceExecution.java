@@ -41,7 +41,7 @@ final class SliceExecution {
         TableData data = chunk.getTable(table);
         TableRowBatch batch = reusableTables.computeIfAbsent(table, _ -> new TableRowBatch(data, idColumn));
         if (!tables.contains(batch)) {
-            batch.attachTable(data, idColumn);
+            batch.attachTable(data, idColumn, chunk.getChunkId());
             tables.add(batch);
         }
         return batch;

@@ -294,6 +294,11 @@ class NeighborJoinTest {
         }
 
         @Override
+        public int getChunkId() {
+            return 0;
+        }
+
+        @Override
         public TableData getOverlap(String table) {
             return new MemoryTableData(TYPES, List.of(Batches.fromRows(TYPES, overlap)));
         }

@@ -100,6 +100,11 @@ final class RandomChunk implements ChunkData, FragmentContext {
     }
 
     @Override
+    public int getChunkId() {
+        return 0;
+    }
+
+    @Override
     public TableData getOverlap(String table) {
         return new MemoryTableData(DATA_TYPES, List.of());
     }

@@ -198,7 +198,7 @@ final class ExpressionBinder {
 
                 long seed = call.operandCount() == 1
                         ? Literals.requireInteger("the seed of RAND", bind(call.operand(0)))
-                        : queries.getRandomSeed() + call.getParserPosition().getColumnNum();
+                        : queries.getRandomSeed(call);
                 yield defer(call, ValueType.DOUBLE, new DeferredValue.RandomNumber(seed));
             }
             default ->

@@ -22,8 +22,10 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.RowHash;
 import org.skyshard.planner.rewrite.Decorrelator;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
@@ -221,6 +223,9 @@ final class FromBinder {
             builder.addFilter(condition);
             return builder.getRelation();
         }
+        if (Scalars.contains(condition, part -> scope.deferredValues.get(part) instanceof DeferredValue.RandomNumber)) {
+            return createRandomJoin(type, KeyedRelation.addKeys(left), KeyedRelation.addKeys(right), condition, scope);
+        }
         if (type == JoinType.FULL) {
             return createFullJoinAsUnion(
                     Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
@@ -236,6 +241,18 @@ final class FromBinder {
         }
         return Decorrelator.joinLateral(
                 type, leftBuilder.getRelation(), rightBuilder.getRelation(), Scalars.substitute(condition, values));
+    }
+
+    /** Resolves the RAND calls of {@code condition}, which have one value for each pair of rows. */
+    private static Relation createRandomJoin(
+            JoinType type, KeyedRelation left, KeyedRelation right, Scalar condition, Scope scope) {
+        Map<Column, Scalar> values = new HashMap<>();
+        scope.deferredValues.forEach((column, value) -> {
+            if (value instanceof DeferredValue.RandomNumber(long seed)) {
+                values.put(column, RowHash.create(seed, Relations.concatenate(left.keys(), right.keys())));
+            }
+        });
+        return createJoin(type, left.relation(), right.relation(), Scalars.substitute(condition, values), scope);
     }
 
     /** A FULL join cannot be lateral, but the LEFT and ANTI joins that it consists of can. */

@@ -1,6 +1,7 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class QueryBinder {
     private final ParsedStatement statement;
     private final PlanningContext context;
     private final TableResolver tables;
+    private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private int depth;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
@@ -63,8 +65,10 @@ public final class QueryBinder {
         return tables;
     }
 
-    long getRandomSeed() {
-        return context.getRandomSeed();
+    /** Returns a different seed for each call in the statement. */
+    long getRandomSeed(SqlCall call) {
+        return (context.getRandomSeed() << Integer.SIZE)
+                + randomCallIndexes.computeIfAbsent(call, _ -> randomCallIndexes.size());
     }
 
     boolean isGroupsKeyword(SqlParserPos position) {

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
-import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.RowHash;
@@ -26,6 +27,7 @@ final class RelationBuilder {
     private final Map<Scalar, Scalar> resolvedValues = new HashMap<>();
     private final Map<Scalar, Column> materializedValues = new HashMap<>();
     private Relation relation;
+    private @Nullable List<Column> rowKeys;
 
     RelationBuilder(Scope scope, Relation relation) {
         this(scope, relation, UnaryOperator.identity());
@@ -131,12 +133,17 @@ final class RelationBuilder {
             case DeferredValue.ScalarSubquery(var subquery, var output) -> joins.computeScalar(subquery, output);
             case DeferredValue.Exists(var subquery) -> joins.computeExists(subquery);
             case DeferredValue.Any any -> joins.computeAny(resolveOperands(any));
-            case DeferredValue.RandomNumber(long seed) -> {
-                Column hash = new Column(ValueType.DOUBLE);
-                relation = RowHash.appendColumn(relation, hash, seed);
-                yield hash;
-            }
+            case DeferredValue.RandomNumber(long seed) -> RowHash.create(seed, getRowKeys());
         };
+    }
+
+    private List<Column> getRowKeys() {
+        if (rowKeys == null || !relation.getColumns().containsAll(rowKeys)) {
+            KeyedRelation keyed = KeyedRelation.addKeys(relation);
+            relation = keyed.relation();
+            rowKeys = keyed.keys();
+        }
+        return rowKeys;
     }
 
     private DeferredValue.Any resolveOperands(DeferredValue.Any any) {

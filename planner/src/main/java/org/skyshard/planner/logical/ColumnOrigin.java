@@ -25,7 +25,7 @@ public record ColumnOrigin(Relation.Scan scan, int index) {
         return switch (relation) {
             case Relation.Scan scan -> {
                 Integer index = scan.indexes().get(column);
-                yield index == null ? null : new ColumnOrigin(scan, index);
+                yield index == null || index == Relation.Scan.ROW_ID ? null : new ColumnOrigin(scan, index);
             }
             case Relation.Project(var input, var assignments) -> {
                 Scalar assigned = assignments.get(column);

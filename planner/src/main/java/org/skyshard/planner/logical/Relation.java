@@ -53,6 +53,9 @@ public sealed interface Relation {
 
     /** Reads the table's columns with the given indexes. {@code batches} holds the rows of an attached table. */
     record Scan(TableSchema table, Map<Column, Integer> indexes, List<Batch> batches) implements Leaf {
+        /** The index of a virtual BIGINT column that identifies the row. It is the scan's last column. */
+        public static final int ROW_ID = Integer.MAX_VALUE;
+
         @Override
         public List<Column> getColumns() {
             return List.copyOf(indexes.keySet());

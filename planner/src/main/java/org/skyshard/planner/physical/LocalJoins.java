@@ -12,6 +12,7 @@ import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Stages;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -87,7 +88,9 @@ final class LocalJoins {
                 || rightPosition == null
                 || leftPosition.table().kind() != TableKind.PARTITIONED
                 || rightPosition.table().kind() != TableKind.PARTITIONED
-                || !build.isScanChain()) {
+                || !build.isScanChain()
+                || Stages.streamNodes(build.node())
+                        .anyMatch(node -> node.getScan().getRowId())) {
             return null;
         }
         double displacement =

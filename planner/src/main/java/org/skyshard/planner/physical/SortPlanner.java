@@ -72,7 +72,7 @@ final class SortPlanner {
         List<Column> keys = sort.order().stream().map(Ordering::column).toList();
         Column hash = new Column(ValueType.DOUBLE);
         Map<Column, Scalar> assignments = Relations.createIdentity(keys);
-        assignments.put(hash, RowHash.create(sort.input(), 0));
+        assignments.put(hash, RowHash.createSampleKey(sort.input()));
         List<Fragment> hashed = StagePlanner.mapBranches(branches, branch -> branch.project(assignments));
         return sortInOneUnit(
                         hashed,

@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,9 +136,11 @@ public final class StagePlanner {
 
     private static Fragment planScan(Relation.Scan scan) {
         TableSchema table = scan.table();
+        Map<Column, Integer> storedColumns = Maps.filterValues(scan.indexes(), index -> index != Relation.Scan.ROW_ID);
         Scan.Builder message = Scan.newBuilder()
                 .setTable(table.name())
-                .addAllColumns(scan.indexes().values());
+                .addAllColumns(storedColumns.values())
+                .setRowId(scan.indexes().containsValue(Relation.Scan.ROW_ID));
         Distribution distribution = switch (table.kind()) {
             case REPLICATED -> {
                 message.setSource(Scan.Source.REPLICATED);
@@ -150,9 +153,8 @@ public final class StagePlanner {
             case PARTITIONED, CHILD -> {
                 Object identity = new Object();
                 Map<Column, Distribution.StoredColumn> sources = new HashMap<>();
-                scan.indexes()
-                        .forEach((column, index) ->
-                                sources.put(column, new Distribution.StoredColumn(identity, table, index, true, 0)));
+                storedColumns.forEach((column, index) ->
+                        sources.put(column, new Distribution.StoredColumn(identity, table, index, true, 0)));
                 yield new Distribution.Chunked(table.getSliceTable(), sources, true, List.of());
             }
         };

@@ -13,6 +13,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.ColumnOrigin;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Failures;
+import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -31,6 +32,17 @@ public final class Decorrelator {
         if (outerColumns.isEmpty()) {
             return Relations.join(type, left, right, condition);
         }
+        CorrelatedRandom random = new CorrelatedRandom(Set.copyOf(outerColumns));
+        if (!random.containsCall(right)) {
+            return joinCorrelated(type, left, right, condition, outerColumns);
+        }
+        KeyedRelation keyed = KeyedRelation.addKeys(left);
+        outerColumns.addAll(keyed.keys());
+        return joinCorrelated(type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, outerColumns);
+    }
+
+    private static Relation joinCorrelated(
+            JoinType type, Relation left, Relation right, Scalar condition, Set<Column> outerColumns) {
         // Without its correlated conditions, a subquery is also evaluated for rows that no outer row selects.
         PredicatePullUp.Result pulled = Failures.canFail(right) ? null : new PredicatePullUp(outerColumns).pull(right);
         if (pulled != null) {
