@@ -40,6 +40,7 @@ public record BenchmarkOptions(
     public enum TemplateSet {
         MAIN,
         HELD_OUT,
+        SCIENCE,
         ALL
     }
 
