@@ -1,0 +1,99 @@
+package org.skyshard.common.io;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Decides when this process's requests to one disk start. It has no threads: callers block and do their own I/O, most
+ * through {@link DiskFiles}. Reads and writes queue separately, since a disk may limit them separately. Thread-safe.
+ */
+public final class IoScheduler {
+    /** Under the 254 memory pages above which a virtio disk splits a request into two operations. */
+    public static final int MAXIMUM_REQUEST_BYTES = 896 << 10;
+
+    private static final long CONTENTION_NANOS = 10_000_000_000L;
+    private static final Map<Object, IoScheduler> SCHEDULERS_BY_DEVICE = new ConcurrentHashMap<>();
+
+    /** One system call. */
+    interface Operation {
+        long execute() throws IOException;
+    }
+
+    private final RequestQueue reads = new RequestQueue();
+    private final RequestQueue writes = new RequestQueue();
+    private final AtomicLongArray byteCounts = new AtomicLongArray(IoClass.values().length);
+    private final AtomicLongArray operationCounts = new AtomicLongArray(IoClass.values().length);
+    private volatile long contendedUntilNanos = System.nanoTime();
+
+    IoScheduler() {}
+
+    /** Returns the scheduler of the device that holds an existing file or directory. */
+    public static IoScheduler findScheduler(Path path) throws IOException {
+        return SCHEDULERS_BY_DEVICE.computeIfAbsent(Files.getAttribute(path, "unix:dev"), _ -> new IoScheduler());
+    }
+
+    public static Collection<IoScheduler> listSchedulers() {
+        return List.copyOf(SCHEDULERS_BY_DEVICE.values());
+    }
+
+    /** Accounts for a lookup's read that missed the page cache. */
+    public void recordLookup(long byteCount) {
+        countRequest(IoClass.LOOKUP, byteCount);
+        reads.recordLookup(byteCount);
+    }
+
+    public long getByteCount(IoClass ioClass) {
+        return byteCounts.get(ioClass.ordinal());
+    }
+
+    public long getOperationCount(IoClass ioClass) {
+        return operationCounts.get(ioClass.ordinal());
+    }
+
+    /** Returns 0 unless reads are being paced. */
+    public long getPacedBytesPerSecond() {
+        return reads.getPacedBytesPerSecond();
+    }
+
+    /** Returns whether lookups or scans have recently read the disk. Otherwise buffered I/O is left to the kernel. */
+    boolean isContended() {
+        return contendedUntilNanos - System.nanoTime() > 0;
+    }
+
+    long executeRead(IoClass ioClass, long byteCount, Operation operation) throws IOException {
+        if (ioClass == IoClass.LOOKUP) {
+            recordLookup(byteCount);
+            return operation.execute();
+        }
+        return executeQueued(reads, ioClass, byteCount, operation);
+    }
+
+    long executeWrite(IoClass ioClass, long byteCount, Operation operation) throws IOException {
+        return executeQueued(writes, ioClass, byteCount, operation);
+    }
+
+    private long executeQueued(RequestQueue queue, IoClass ioClass, long byteCount, Operation operation)
+            throws IOException {
+        countRequest(ioClass, byteCount);
+        queue.startRequest(ioClass, byteCount);
+        try {
+            return operation.execute();
+        } finally {
+            queue.finishRequest(byteCount);
+        }
+    }
+
+    private void countRequest(IoClass ioClass, long byteCount) {
+        byteCounts.addAndGet(ioClass.ordinal(), byteCount);
+        operationCounts.incrementAndGet(ioClass.ordinal());
+        if (ioClass == IoClass.LOOKUP || ioClass == IoClass.SCAN || ioClass == IoClass.SCAN_DEMAND) {
+            contendedUntilNanos = System.nanoTime() + CONTENTION_NANOS;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** File access through one scheduler for each disk. */
+package org.skyshard.common.io;
