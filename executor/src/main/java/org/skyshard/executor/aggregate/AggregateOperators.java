@@ -19,7 +19,12 @@ public final class AggregateOperators {
             case COMPLETE ->
                 aggregate.hasClusteredColumn()
                         ? new ClusteredOperator(
-                                node, aggregate.getClusteredColumn(), new ClusterAggregator(node), context, downstream)
+                                node,
+                                aggregate.getClusteredColumn(),
+                                new ClusterAggregator(node),
+                                output -> new HashAggregateOperator(new AggregateLayout(node), false, context, output),
+                                context,
+                                downstream)
                         : new HashAggregateOperator(new AggregateLayout(node), false, context, downstream);
             case UNRECOGNIZED ->
                 throw new SkyshardException(ErrorCode.INTERNAL, "unknown aggregate mode " + aggregate.getModeValue());

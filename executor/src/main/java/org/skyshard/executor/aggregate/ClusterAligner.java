@@ -89,6 +89,17 @@ public final class ClusterAligner implements AutoCloseable {
         return buffer.getRowCount();
     }
 
+    long getBufferedBytes() {
+        return buffer.getRowCount() == 0 ? 0 : buffer.getRetainedBytes();
+    }
+
+    /** Returns the number of leading selected rows whose key is the row of {@code key}. */
+    int countLeadingRows(RowBatch batch, Batch key) {
+        return comparator.compare(key, 0, viewKeys(batch), batch.getSelection().getRows()[0]) == 0
+                ? findClusters(batch).offsets()[1]
+                : 0;
+    }
+
     /** Passes on the buffered clusters but the last, whose rows it returns. */
     public Batch removeLastCluster() {
         Batch rows = buffer.build();
@@ -146,7 +157,7 @@ public final class ClusterAligner implements AutoCloseable {
         return new Batch(batch.getRowCount(), RowCopier.viewColumns(batch, keyColumns));
     }
 
-    private static Selection selectPositions(RowBatch batch, int start, int end) {
+    static Selection selectPositions(RowBatch batch, int start, int end) {
         int[] rows = Arrays.copyOfRange(batch.getSelection().getRows(), start, end);
         return new RowSelection().setRows(rows, rows.length, batch.getRowCount());
     }

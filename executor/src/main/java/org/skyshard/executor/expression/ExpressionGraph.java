@@ -53,6 +53,7 @@ public final class ExpressionGraph {
         rowCount = batch.getRowCount();
         availableRows = batch.getSelection();
         batchNumber++;
+        pool.resetTextBytes();
         sharedValues.clear();
     }
 
@@ -175,6 +176,7 @@ public final class ExpressionGraph {
     }
 
     private Node foldConstants(Object signature, Operation operation, Node[] arguments) {
+        pool.resetTextBytes();
         ColumnVector[] values = new ColumnVector[arguments.length];
         Arrays.setAll(values, index -> ((ConstantNode) arguments[index]).getVector(1));
         try {

@@ -33,6 +33,9 @@ public abstract class Node {
 
     /** An estimate for the whole expression. */
     final double nanosPerRow;
+    /** The total length of the string literals that a VARCHAR expression may contain in each row. */
+    final int literalLength;
+
     /** The fraction of rows from which computing all rows of the whole expression is cheaper than compacting. */
     private final double denseFraction;
     /** The number of references from live nodes and views; see {@link ReleaseSchedule}. */
@@ -58,7 +61,11 @@ public abstract class Node {
         boolean anyCanFail = canFail;
         double totalNanos = nanos;
         double fraction = getDenseFraction(nanos, arguments.length);
+        long length = 0;
         for (Node argument : arguments) {
+            length += argument instanceof ConstantNode constant && constant.value instanceof String text
+                    ? text.length()
+                    : argument.literalLength;
             if (argument.graph == graph) {
                 anyCanFail |= argument.canFail;
                 totalNanos += argument.nanosPerRow;
@@ -66,6 +73,7 @@ public abstract class Node {
             }
         }
         this.canFail = anyCanFail;
+        literalLength = type == DataType.VARCHAR ? Math.clamp(length, 0, Integer.MAX_VALUE) : 0;
         ownNanosPerRow = nanos;
         nanosPerRow = totalNanos;
         denseFraction = fraction;

@@ -11,6 +11,9 @@ import org.skyshard.common.DataType;
  * that child rows read are kept, because one parent batch serves many child batches.
  */
 public final class ReleaseSchedule {
+    /** Long strings shrink the batches of all queries, so they count at most as this many vectors. */
+    private static final int MAXIMUM_TEXT_VECTOR_COUNT = 3000;
+
     private final Node[][] nodesByLastView;
     private final int vectorCount;
 
@@ -30,10 +33,12 @@ public final class ReleaseSchedule {
             }
             List<Node> lastUsed = new ArrayList<>();
             int releasedCount = 0;
+            long textBytes = 0;
             for (Node node = pending.poll(); node != null; node = pending.poll()) {
                 if (node.graph == view.getGraph() && !(node instanceof InputNode)) {
                     lastUsed.add(node);
                 }
+                textBytes += node instanceof KernelNode ? node.literalLength : 0;
                 if (node.type != DataType.BOOLEAN) {
                     boolean isRetained = node.arguments.length == 0 || node.graph != view.getGraph();
                     retainedCount += isRetained ? 1 : 0;
@@ -48,6 +53,8 @@ public final class ReleaseSchedule {
                 }
             }
             nodesByLastView[index] = lastUsed.toArray(Node[]::new);
+            // A growing string buffer needs four times its final size, in vectors of 8 bytes.
+            releasedCount += (int) Math.min(textBytes / 2, MAXIMUM_TEXT_VECTOR_COUNT);
             largestViewCount = Math.max(largestViewCount, releasedCount);
         }
         vectorCount = retainedCount + largestViewCount;

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.Selection;
 
 /** One query's condition and columns in a graph, as a view of the graph's current batch. A graph's views take turns. */
@@ -44,6 +45,7 @@ public class RowView implements RowBatch {
     }
 
     final void selectAvailableRows() {
+        graph.pool.resetTextBytes();
         selection = graph.getAvailableRows();
     }
 

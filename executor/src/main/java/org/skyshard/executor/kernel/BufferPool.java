@@ -28,6 +28,8 @@ public final class BufferPool {
         final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
         final ArrayDeque<long[]> bitmaps = new ArrayDeque<>(0);
         final ArrayDeque<RowSelection> selections = new ArrayDeque<>(0);
+        /** The strings that the current query has computed for the current batch; see {@link TextBuilder}. */
+        long textBytes;
     }
 
     public BufferPool() {
@@ -40,6 +42,10 @@ public final class BufferPool {
 
     FreeArrays getFreeArrays() {
         return ownArrays != null ? ownArrays : THREAD_ARRAYS.get();
+    }
+
+    public void resetTextBytes() {
+        getFreeArrays().textBytes = 0;
     }
 
     /** Returns a selection with arbitrary contents. The caller may drop it instead of releasing it. */

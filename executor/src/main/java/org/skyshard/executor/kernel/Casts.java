@@ -50,6 +50,9 @@ public final class Casts {
             Kernel kernel = (arguments, rowCount, output) -> convertLongsToInts(arguments, rowCount, output, target);
             return new Operation(kernel, target, 3 * SIMD_NANOS, true);
         }
+        if ((fromInt || source == DataType.BIGINT) && target == DataType.VARCHAR) {
+            return new Operation(new IntegerTextKernel(), target, Operation.CALL_NANOS);
+        }
         return RowKernels.createFunction(target, values -> convertValue(values[0], source, target))
                 .withCanFail(target != DataType.VARCHAR);
     }
@@ -144,7 +147,7 @@ public final class Casts {
         return new IntColumn(results, column.nulls());
     }
 
-    private static ColumnVector convertIntsToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+    static ColumnVector convertIntsToLongs(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
         IntColumn column = (IntColumn) arguments[0];
         int[] values = column.values();
         long[] results = output.getLongs(rowCount);

@@ -1,6 +1,7 @@
 package org.skyshard.executor.kernel;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
@@ -39,7 +40,7 @@ public final class DictionaryKernel implements Kernel {
 
     @Override
     public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        ColumnVector table = loadResults(arguments, rowCount);
+        ColumnVector table = loadResults(arguments, rowCount, output);
         if (table == null) {
             return function.apply(arguments, rowCount, output);
         }
@@ -62,7 +63,7 @@ public final class DictionaryKernel implements Kernel {
     }
 
     /** Returns null if there are too many combinations for the rows. */
-    private @Nullable ColumnVector loadResults(ColumnVector[] arguments, int rowCount) {
+    private @Nullable ColumnVector loadResults(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
         double count = 1;
         for (int column = 0; column < columnIndexes.length; column++) {
             BytesDictionary dictionary = getColumn(arguments, column).dictionary();
@@ -74,12 +75,12 @@ public final class DictionaryKernel implements Kernel {
         }
         if (results == null && count <= 2.0 * rowCount + SMALL_COMBINATION_COUNT) {
             combinationCount = (int) count;
-            results = applyToCombinations(arguments);
+            results = applyToCombinations(arguments, output);
         }
         return results;
     }
 
-    private ColumnVector applyToCombinations(ColumnVector[] arguments) {
+    private ColumnVector applyToCombinations(ColumnVector[] arguments, VectorBuffer output) {
         ColumnVector[] combinations = new ColumnVector[arguments.length];
         Arrays.setAll(
                 combinations, index -> Vectors.gather(arguments[index], new int[combinationCount], combinationCount));
@@ -92,7 +93,13 @@ public final class DictionaryKernel implements Kernel {
                 values.codes()[index] = index / stride % radix - 1;
             }
         }
-        return function.apply(combinations, combinationCount, new VectorBuffer(new BufferPool()));
+        VectorBuffer scratch = output.createScratch();
+        ColumnVector values = Vectors.gather(
+                function.apply(combinations, combinationCount, scratch),
+                IntStream.range(0, combinationCount).toArray(),
+                combinationCount);
+        scratch.release();
+        return values;
     }
 
     /** Returns each row's index in the results, minus one. */

@@ -1,146 +1,175 @@
 package org.skyshard.executor.kernel;
 
-import java.util.function.IntUnaryOperator;
 import org.skyshard.common.DataType;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.plan.Function;
 
-/** Functions of VARCHAR values. Lengths and positions count code points. */
+/** Functions of VARCHAR values, on their UTF-8 bytes. Lengths and positions count code points. */
 public final class StringKernels {
-    private static final int ANY_CHARACTER = -1;
-    private static final int ANY_SEQUENCE = -2;
-    private static final int NO_ESCAPE = -3;
-
     private StringKernels() {}
+
+    @FunctionalInterface
+    private interface RowWriter {
+        /** Appends the result for the row's first argument, or returns false for NULL. */
+        boolean writeRow(Utf8Text text, int row, TextBuilder builder);
+    }
 
     public static Operation create(Function function, int argumentCount) {
         return switch (function) {
-            case CONCAT -> createText(StringKernels::concatenate);
-            case LOWER -> createText(values -> mapCodePoints((String) values[0], Character::toLowerCase));
-            case UPPER -> createText(values -> mapCodePoints((String) values[0], Character::toUpperCase));
-            case SUBSTRING ->
-                createText(values -> getSubstring(
-                        (String) values[0], (Long) values[1], values.length > 2 ? (Long) values[2] : Long.MAX_VALUE));
+            case CONCAT -> createText(StringKernels::concatenateTexts);
+            case LOWER, UPPER ->
+                createText((arguments, rowCount, output) ->
+                        convertCase(arguments[0], rowCount, function == Function.UPPER, output));
+            case SUBSTRING -> createText(StringKernels::extractSubstrings);
             case TRIM, LEFT_TRIM, RIGHT_TRIM ->
-                createText(values -> trim(function, (String) values[0], values.length > 1 ? (String) values[1] : " "));
-            case REPLACE ->
-                createText(values -> ((String) values[1]).isEmpty()
-                        ? values[0]
-                        : ((String) values[0]).replace((String) values[1], (String) values[2]));
-            case CHAR_LENGTH -> RowKernels.createFunction(DataType.BIGINT, values -> getLength((String) values[0]));
-            case POSITION ->
-                RowKernels.createFunction(DataType.BIGINT, values -> {
-                    String text = (String) values[1];
-                    int index = text.indexOf((String) values[0]);
-                    return index < 0 ? 0 : text.codePointCount(0, index) + 1;
-                });
+                createText((arguments, rowCount, output) -> trimTexts(function, arguments, rowCount, output));
+            case REPLACE -> createText(StringKernels::replaceSubstrings);
+            case CHAR_LENGTH, POSITION ->
+                new Operation(StringKernels::measureTexts, DataType.BIGINT, Operation.CALL_NANOS);
             case LIKE, ILIKE ->
-                RowKernels.createFunction(DataType.BOOLEAN, values -> matchLike(values, function == Function.ILIKE))
-                        .withCanFail(argumentCount > 2);
+                new Operation(
+                        new LikeKernel(function == Function.ILIKE),
+                        DataType.BOOLEAN,
+                        Operation.CALL_NANOS,
+                        argumentCount > 2);
             default -> throw new IllegalArgumentException("function " + function + " does not take VARCHAR arguments");
         };
     }
 
-    private static Operation createText(RowKernels.ObjectFunction function) {
-        return RowKernels.createFunction(DataType.VARCHAR, function);
-    }
-
-    private static int getLength(String text) {
-        return text.codePointCount(0, text.length());
-    }
-
-    private static String concatenate(Object[] values) {
-        StringBuilder result = new StringBuilder();
-        for (Object value : values) {
-            result.append(value);
-        }
-        return result.toString();
-    }
-
-    private static String mapCodePoints(String text, IntUnaryOperator function) {
-        int[] codePoints = text.codePoints().map(function).toArray();
-        return new String(codePoints, 0, codePoints.length);
-    }
-
-    /** A negative {@code start} counts from the end, and a negative {@code length} extends to the left. */
-    private static String getSubstring(String text, long start, long length) {
-        int size = getLength(text);
-        long boundedStart = Math.clamp(start, Integer.MIN_VALUE, Integer.MAX_VALUE);
-        long anchor = start < 0 ? size + boundedStart : boundedStart - 1;
-        long other = anchor + Math.clamp(length, -(1L << 40), 1L << 40);
-        int first = Math.clamp(Math.min(anchor, other), 0, size);
-        int end = Math.clamp(Math.max(anchor, other), 0, size);
-        return text.substring(text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, end));
-    }
-
-    private static String trim(Function function, String text, String characters) {
-        int first = 0;
-        int end = text.length();
-        while (function != Function.RIGHT_TRIM && first < end && characters.indexOf(text.codePointAt(first)) >= 0) {
-            first = text.offsetByCodePoints(first, 1);
-        }
-        while (function != Function.LEFT_TRIM && first < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
-            end = text.offsetByCodePoints(end, -1);
-        }
-        return text.substring(first, end);
-    }
-
-    /** Backtracks only to the latest {@code %}, so the time is at most the product of the two lengths. */
-    private static boolean matchLike(Object[] values, boolean ignoresCase) {
-        IntUnaryOperator normalize = ignoresCase ? Character::toLowerCase : IntUnaryOperator.identity();
-        int[] text = ((String) values[0]).codePoints().map(normalize).toArray();
-        int[] pattern = ((String) values[1]).codePoints().toArray();
-        int patternLength = parsePattern(pattern, values.length > 2 ? (String) values[2] : "", normalize);
-        int textIndex = 0;
-        int patternIndex = 0;
-        int resumeTextIndex = 0;
-        int resumePatternIndex = -1;
-        while (textIndex < text.length) {
-            int token = patternIndex < patternLength ? pattern[patternIndex] : NO_ESCAPE;
-            if (token == ANY_SEQUENCE) {
-                resumePatternIndex = ++patternIndex;
-                resumeTextIndex = textIndex;
-            } else if (token == ANY_CHARACTER || token == text[textIndex]) {
-                patternIndex++;
-                textIndex++;
-            } else if (resumePatternIndex >= 0) {
-                patternIndex = resumePatternIndex;
-                textIndex = ++resumeTextIndex;
+    static ColumnVector convertCase(ColumnVector texts, int rowCount, boolean toUpper, VectorBuffer output) {
+        int firstLetter = toUpper ? 'a' : 'A';
+        return transformRows(texts, rowCount, output, (text, _, builder) -> {
+            if (text.isAscii()) {
+                for (int offset = text.start; offset < text.end; offset++) {
+                    int value = text.data[offset];
+                    builder.appendByte((char) (value - firstLetter) < 26 ? value ^ ('a' - 'A') : value);
+                }
             } else {
+                int[] codePoints = text.toString()
+                        .codePoints()
+                        .map(toUpper ? Character::toUpperCase : Character::toLowerCase)
+                        .toArray();
+                builder.appendString(new String(codePoints, 0, codePoints.length));
+            }
+            return true;
+        });
+    }
+
+    private static Operation createText(Kernel kernel) {
+        return new Operation(kernel, DataType.VARCHAR, Operation.CALL_NANOS);
+    }
+
+    private static ColumnVector transformRows(ColumnVector texts, int rowCount, VectorBuffer output, RowWriter writer) {
+        TextBuilder builder = new TextBuilder(rowCount, output);
+        Utf8Text text = new Utf8Text();
+        for (int row = 0; row < rowCount; row++) {
+            if (text.readRow(texts, row) && writer.writeRow(text, row, builder)) {
+                builder.finishRow();
+            } else {
+                builder.appendNullRow();
+            }
+        }
+        return builder.buildColumn();
+    }
+
+    private static ColumnVector concatenateTexts(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        return transformRows(arguments[0], rowCount, output, (text, row, builder) -> {
+            for (ColumnVector argument : arguments) {
+                if (argument.isNull(row)) {
+                    return false;
+                }
+            }
+            for (ColumnVector argument : arguments) {
+                text.readRow(argument, row);
+                builder.appendBytes(text.data, text.start, text.end);
+            }
+            return true;
+        });
+    }
+
+    /** A negative start counts from the end, and a negative length extends to the left. */
+    private static ColumnVector extractSubstrings(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        LongColumn starts = (LongColumn) arguments[1];
+        LongColumn lengths = arguments.length > 2 ? (LongColumn) arguments[2] : null;
+        return transformRows(arguments[0], rowCount, output, (text, row, builder) -> {
+            if (starts.isNull(row) || (lengths != null && lengths.isNull(row))) {
                 return false;
             }
-        }
-        while (patternIndex < patternLength && pattern[patternIndex] == ANY_SEQUENCE) {
-            patternIndex++;
-        }
-        return patternIndex == patternLength;
+            long start = Math.clamp(starts.values()[row], Integer.MIN_VALUE, Integer.MAX_VALUE);
+            long anchor = start < 0 ? text.countCodePoints(text.end) + start : start - 1;
+            long other = anchor
+                    + Math.clamp(lengths == null ? Long.MAX_VALUE : lengths.values()[row], -(1L << 40), 1L << 40);
+            long firstIndex = Math.max(0, Math.min(anchor, other));
+            int offset = text.skipCodePoints(text.start, firstIndex);
+            builder.appendBytes(text.data, offset, text.skipCodePoints(offset, Math.max(anchor, other) - firstIndex));
+            return true;
+        });
     }
 
-    /** Overwrites the code points of {@code pattern} with its tokens, and returns their count. */
-    private static int parsePattern(int[] pattern, String escapeText, IntUnaryOperator normalize) {
-        if (getLength(escapeText) > 1) {
-            throw new SkyshardException(
-                    ErrorCode.INVALID_QUERY, "ESCAPE must be one character, but is '" + escapeText + "'");
-        }
-        int escape = escapeText.isEmpty() ? NO_ESCAPE : escapeText.codePointAt(0);
-        int tokenCount = 0;
-        int index = 0;
-        while (index < pattern.length) {
-            int codePoint = pattern[index++];
-            if (codePoint != escape) {
-                pattern[tokenCount++] = switch (codePoint) {
-                    case '%' -> ANY_SEQUENCE;
-                    case '_' -> ANY_CHARACTER;
-                    default -> normalize.applyAsInt(codePoint);
-                };
-            } else if (index < pattern.length) {
-                pattern[tokenCount++] = normalize.applyAsInt(pattern[index++]);
+    private static ColumnVector trimTexts(
+            Function function, ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        Utf8Text characters = new Utf8Text();
+        characters.data = new byte[] {' '};
+        characters.end = 1;
+        return transformRows(arguments[0], rowCount, output, (text, row, builder) -> {
+            if (arguments.length > 1 && !characters.readRow(arguments[1], row)) {
+                return false;
+            }
+            while (function != Function.RIGHT_TRIM
+                    && text.start < text.end
+                    && characters.findBytes(characters.start, text.data, text.start, text.skipCodePoints(text.start, 1))
+                            >= 0) {
+                text.start = text.skipCodePoints(text.start, 1);
+            }
+            while (function != Function.LEFT_TRIM
+                    && text.start < text.end
+                    && characters.findBytes(characters.start, text.data, text.findLastCodePoint(), text.end) >= 0) {
+                text.end = text.findLastCodePoint();
+            }
+            builder.appendBytes(text.data, text.start, text.end);
+            return true;
+        });
+    }
+
+    private static ColumnVector replaceSubstrings(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        Utf8Text target = new Utf8Text();
+        Utf8Text replacement = new Utf8Text();
+        return transformRows(arguments[0], rowCount, output, (text, row, builder) -> {
+            if (!target.readRow(arguments[1], row) || !replacement.readRow(arguments[2], row)) {
+                return false;
+            }
+            while (target.start < target.end) {
+                int match = text.findBytes(text.start, target.data, target.start, target.end);
+                if (match < 0) {
+                    break;
+                }
+                builder.appendBytes(text.data, text.start, match);
+                builder.appendBytes(replacement.data, replacement.start, replacement.end);
+                text.start = match + target.end - target.start;
+            }
+            builder.appendBytes(text.data, text.start, text.end);
+            return true;
+        });
+    }
+
+    /** Returns the length for (text), and the position for (substring, text). */
+    private static ColumnVector measureTexts(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
+        long[] results = output.getLongs(rowCount);
+        long[] nulls = null;
+        Utf8Text text = new Utf8Text();
+        Utf8Text target = new Utf8Text();
+        for (int row = 0; row < rowCount; row++) {
+            if (!target.readRow(arguments[0], row) || !text.readRow(arguments[arguments.length - 1], row)) {
+                results[row] = 0;
+                nulls = Nulls.setRow(nulls, row, rowCount);
+            } else if (arguments.length == 1) {
+                results[row] = text.countCodePoints(text.end);
             } else {
-                throw new SkyshardException(
-                        ErrorCode.INVALID_QUERY, "a LIKE pattern ends with its ESCAPE character '" + escapeText + "'");
+                int offset = text.findBytes(text.start, target.data, target.start, target.end);
+                results[row] = offset < 0 ? 0 : text.countCodePoints(offset) + 1;
             }
         }
-        return tokenCount;
+        return new LongColumn(results, nulls);
     }
 }

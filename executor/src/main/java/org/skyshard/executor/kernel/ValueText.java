@@ -41,7 +41,7 @@ final class ValueText {
         if (Double.isInfinite(number)) {
             return number > 0 ? "inf" : "-inf";
         }
-        if (number == 0) {
+        if (number == 0 || (Math.abs(number) >= 1e-3 && Math.abs(number) < 1e7)) {
             return value.toString();
         }
         BigDecimal digits = new BigDecimal(value.toString()).stripTrailingZeros();

@@ -25,6 +25,10 @@ public final class VectorBuffer {
         this.pool = pool;
     }
 
+    BufferPool getPool() {
+        return pool;
+    }
+
     /** Returns another buffer on the same pool, which the caller releases. */
     VectorBuffer createScratch() {
         return new VectorBuffer(pool);

@@ -24,6 +24,8 @@ import org.skyshard.plan.StageOutput;
 public final class OutputPartitioner implements Operator {
     private static final int DIRECT_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
 
+    private static final long MAXIMUM_PENDING_BYTES = 8 << 20;
+
     private final Stage stage;
     private final List<DataType> types;
     private final ExecutionContext context;
@@ -69,7 +71,8 @@ public final class OutputPartitioner implements Operator {
             sink.write(0, RowCopier.viewColumns(batch, types.size()));
         } else {
             RowCopier.appendSelected(batch, pendingRows);
-            if (pendingRows.getRowCount() >= Batch.TARGET_ROW_COUNT) {
+            if (pendingRows.getRowCount() >= Batch.TARGET_ROW_COUNT
+                    || pendingRows.getRetainedBytes() > MAXIMUM_PENDING_BYTES) {
                 writePendingRows();
             }
         }

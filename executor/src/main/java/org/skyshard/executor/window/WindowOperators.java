@@ -20,6 +20,7 @@ public final class WindowOperators {
                 node,
                 node.getWindow().getClusteredColumn(),
                 (batch, clusters, lease) -> evaluator.appendCalls(sorter.sortClusters(batch, clusters, lease)),
+                output -> new SortingWindowOperator(node, context, output),
                 context,
                 downstream);
     }

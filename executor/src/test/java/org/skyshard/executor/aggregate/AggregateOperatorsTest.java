@@ -28,7 +28,10 @@ import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.SortKey;
 import org.skyshard.plan.ValueType;
+import org.skyshard.plan.Window;
+import org.skyshard.plan.WindowCall;
 
 class AggregateOperatorsTest {
     private static final long LARGE_MEMORY_BYTES = 1L << 30;
@@ -75,6 +78,41 @@ class AggregateOperatorsTest {
             assertSameRows(runComplete(harness, RandomRows.TYPES, clustered, rows, RandomRows.CLUSTER), complete);
             assertSameRows(runComplete(harness, RandomRows.TYPES, clustered, rows, -1), complete);
         }
+    }
+
+    @Test
+    void spillsClustersThatExceedMemory() {
+        List<DataType> types = List.of(DataType.INTEGER, DataType.DOUBLE);
+        Random random = new Random(5);
+        List<List<Object>> rows = new ArrayList<>();
+        int[] clusterSizes = {3, 40_000, 40_000, 200, 1, 40_000};
+        for (int cluster = 0; cluster < clusterSizes.length; cluster++) {
+            for (int row = 0; row < clusterSizes[cluster]; row++) {
+                rows.add(List.of(cluster, random.nextDouble()));
+            }
+        }
+        Aggregate.Builder aggregate = Aggregate.newBuilder()
+                .addKeyColumns(0)
+                .addCalls(RandomRows.createCall(AggregateFunction.PERCENTILE_CONT, types, List.of(1)).toBuilder()
+                        .setFraction(0.5));
+        PlanNode.Builder window = OperatorHarness.createInput(types).toBuilder()
+                .addOutputTypes(ValueType.BIGINT)
+                .addInputs(OperatorHarness.createInput(types))
+                .setWindow(Window.newBuilder()
+                        .addPartitionColumns(0)
+                        .addOrderKeys(SortKey.newBuilder().setColumn(1))
+                        .addCalls(WindowCall.newBuilder().setKind(WindowCall.Kind.RANK)));
+        OperatorHarness unlimited = new OperatorHarness(spillDirectory, LARGE_MEMORY_BYTES, random);
+        List<List<Object>> expectedMedians = runComplete(unlimited, types, aggregate.build(), rows, -1);
+        List<List<Object>> expectedRanks = OperatorHarness.toRows(unlimited.createOutput(window.build(), rows, -1));
+
+        OperatorHarness limited = new OperatorHarness(spillDirectory, 200_000, random);
+        assertSameRows(
+                runComplete(limited, types, aggregate.setClusteredColumn(0).build(), rows, -1), expectedMedians);
+        int aggregateFileCount = limited.getSpillFileCount();
+        window.getWindowBuilder().setClusteredColumn(0);
+        assertSameRows(OperatorHarness.toRows(limited.createOutput(window.build(), rows, -1)), expectedRanks);
+        assertThat(aggregateFileCount).isPositive().isLessThan(limited.getSpillFileCount());
     }
 
     @Test

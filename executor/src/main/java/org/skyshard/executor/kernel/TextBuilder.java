@@ -1,0 +1,76 @@
+package org.skyshard.executor.kernel;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+
+/** Builds the VARCHAR result of a kernel row by row, within the limit on one query's computed text in a batch. */
+final class TextBuilder {
+    /** Vectors are in no memory budget, so all threads together get a sixteenth of the heap. */
+    private static final int MAXIMUM_BATCH_BYTES = Math.clamp(
+            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 16 << 20, 256 << 20);
+
+    private final VectorBuffer output;
+    private final int[] codes;
+    private final int[] offsets;
+    private byte[] data = {};
+    private int byteCount;
+    private int entryCount;
+    private int rowCount;
+
+    TextBuilder(int rowCapacity, VectorBuffer output) {
+        this.output = output;
+        codes = output.getInts(rowCapacity);
+        offsets = new int[rowCapacity + 1];
+    }
+
+    void appendBytes(byte[] source, int start, int end) {
+        if (end - start > data.length - byteCount) {
+            growData((long) byteCount + end - start);
+        }
+        System.arraycopy(source, start, data, byteCount, end - start);
+        byteCount += end - start;
+    }
+
+    void appendByte(int value) {
+        if (byteCount == data.length) {
+            growData(byteCount + 1L);
+        }
+        data[byteCount++] = (byte) value;
+    }
+
+    void appendString(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        appendBytes(bytes, 0, bytes.length);
+    }
+
+    /** Makes the bytes since the previous row the next row's value. */
+    void finishRow() {
+        codes[rowCount++] = entryCount++;
+        offsets[entryCount] = byteCount;
+    }
+
+    void appendNullRow() {
+        codes[rowCount++] = BytesColumn.NULL_CODE;
+    }
+
+    BytesColumn buildColumn() {
+        output.getPool().getFreeArrays().textBytes += byteCount;
+        return new BytesColumn(codes, new BytesDictionary(data, offsets, entryCount));
+    }
+
+    private void growData(long requiredBytes) {
+        long availableBytes = MAXIMUM_BATCH_BYTES - output.getPool().getFreeArrays().textBytes;
+        if (requiredBytes > availableBytes) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the strings that the query computes for a batch of " + (offsets.length - 1)
+                            + " rows exceed the limit of " + MAXIMUM_BATCH_BYTES + " bytes");
+        }
+        long expectedBytes = Math.min(requiredBytes / (rowCount + 1) + 2, 32) * offsets.length;
+        data = Arrays.copyOf(data, (int) Math.min(availableBytes, Math.max(expectedBytes, requiredBytes * 3 / 2)));
+    }
+}
