@@ -192,6 +192,9 @@
             <protocVersion>${protobuf.version}</protocVersion>
             <failOnMissingSources>false</failOnMissingSources>
             <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
+            <!-- Otherwise the class of a deleted message stays in target/, and no longer compiles. -->
+            <incrementalCompilation>false</incrementalCompilation>
+            <cleanOutputDirectories>true</cleanOutputDirectories>
             <binaryMavenPlugins>
               <binaryMavenPlugin>
                 <groupId>io.grpc</groupId>

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,9 +48,15 @@ public final class InProcessCluster implements AutoCloseable {
 
     /** Starts a coordinator or a worker, depending on the prefix of the ID, and waits until all coordinators see it. */
     public ClusterRuntime startNode(String id) {
+        return startNode(id, Map.of());
+    }
+
+    public ClusterRuntime startNode(String id, Map<String, String> settingOverrides) {
+        Map<String, String> values = new HashMap<>(settings.values());
+        values.putAll(settingOverrides);
         NodeRole role = id.startsWith("worker") ? NodeRole.WORKER : NodeRole.COORDINATOR;
-        ClusterRuntime node = new ClusterRuntime(
-                NodeConfiguration.createLocal(id, role, directory.resolve(id), metadataAddresses, settings));
+        ClusterRuntime node = new ClusterRuntime(NodeConfiguration.createLocal(
+                id, role, directory.resolve(id), metadataAddresses, new Settings(values)));
         node.registerNode();
         nodes.put(id, node);
         awaitMembership(id, Optional.of(node.getLocalNode()));

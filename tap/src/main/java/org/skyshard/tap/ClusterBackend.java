@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -91,21 +90,15 @@ final class ClusterBackend implements TapBackend {
     @Override
     public ReplicaHealth getReplicaHealth(String releaseName) {
         try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(releaseName)) {
-            Placement placement = release.getPlacement();
-            int[] liveCounts = placement.getWorkerIds().stream()
-                    .mapToInt(id -> runtime.getMembership().findNode(id).isPresent() ? 1 : 0)
-                    .toArray();
-            List<DegradedChunk> degradedChunks = new ArrayList<>();
-            for (int chunkId = 0; chunkId < release.getManifest().getChunkCount(); chunkId++) {
-                int liveCount = 0;
-                for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
-                    liveCount += liveCounts[placement.getWorkerIndex(chunkId, rank)];
-                }
-                if (liveCount < placement.getReplicaCount()) {
-                    degradedChunks.add(new DegradedChunk(chunkId, liveCount));
-                }
-            }
-            return new ReplicaHealth(placement.getReplicaCount(), degradedChunks);
+            List<DegradedChunk> degradedChunks =
+                    runtime.getReleaseCatalog().getReplicationReport().getReleasesList().stream()
+                            .filter(replication -> replication.getName().equals(releaseName))
+                            .flatMap(replication -> replication.getDegradedUnitsList().stream())
+                            .filter(unit ->
+                                    unit.getUnit() < release.getManifest().getChunkCount())
+                            .map(unit -> new DegradedChunk(unit.getUnit(), unit.getReplicaCount()))
+                            .toList();
+            return new ReplicaHealth(release.getPlacement().getReplicaCount(), degradedChunks);
         }
     }
 

@@ -25,9 +25,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Start, inspect and stop a local cluster; check and drain workers.",
-        subcommands = StartCommand.class)
+        subcommands = {StartCommand.class, HealthCommand.class})
 public final class ClusterCommand {
     private static final int MAXIMUM_IDLE_JOB_POLLS = 600;
+    private static final int MAXIMUM_IDLE_UNIT_POLLS = 30;
+
+    /** Each report makes every worker check the sizes of its files. */
+    private static final int POLL_MILLIS_PER_WORKER = 10;
 
     record NodeStatus(
             String id,
@@ -82,43 +86,6 @@ public final class ClusterCommand {
         LocalCluster cluster = LocalCluster.openCluster(directory);
         cluster.stopNodes(selectNodes(cluster, nodeIds));
         System.out.println("Stopped. The data is in " + directory + ".");
-    }
-
-    @Command(
-            name = "health",
-            description = "Report replication by release and worker. Fails if a replica is on a worker that is down.")
-    void printHealth(@Mixin ClusterAddress address) throws IOException {
-        try (ClusterAdministration administration = address.openAdministration()) {
-            ReplicationReport report = administration.fetchReplicationReport();
-            System.out.printf(
-                    "%-24s %8s %12s %17s %12s %7s%n",
-                    "RELEASE", "UNITS", "REPLICATION", "UNDER-REPLICATED", "UNAVAILABLE", "MOVING");
-            report.getReleasesList()
-                    .forEach(release -> System.out.printf(
-                            "%-24s %8d %12d %17d %12d %7s%n",
-                            release.getName(),
-                            release.getUnitCount(),
-                            release.getReplicationFactor(),
-                            release.getUnderReplicatedUnitCount(),
-                            release.getUnavailableUnitCount(),
-                            release.getMoving() ? "yes" : "no"));
-            System.out.printf("%n%-24s %-14s %8s %16s%n", "WORKER", "STATE", "UNITS", "BYTES");
-            report.getWorkersList()
-                    .forEach(worker -> System.out.printf(
-                            "%-24s %-14s %8d %16d%n",
-                            worker.getId(),
-                            (worker.getLive() ? "up" : "down") + (worker.getDraining() ? ",draining" : ""),
-                            worker.getUnitCount(),
-                            worker.getStoredBytes()));
-            List<String> downIds = report.getWorkersList().stream()
-                    .filter(worker -> !worker.getLive() && worker.getUnitCount() > 0)
-                    .map(WorkerReplication::getId)
-                    .toList();
-            if (!downIds.isEmpty()) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "workers with replicas are down: " + String.join(", ", downIds));
-            }
-        }
     }
 
     @Command(
@@ -193,23 +160,28 @@ public final class ClusterCommand {
                         + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
     }
 
+    /** A unit that has moved still counts while one of its assigned replicas is not verified. */
     private static void awaitUnitMoves(ClusterAdministration administration, String workerId) {
+        ReplicationReport previous = ReplicationReport.getDefaultInstance();
         int idlePollCount = 0;
-        while (idlePollCount < 30) {
-            Concurrency.sleepFor(Duration.ofSeconds(1));
+        while (idlePollCount < MAXIMUM_IDLE_UNIT_POLLS) {
+            Concurrency.sleepFor(
+                    Duration.ofMillis(Math.max(1000, POLL_MILLIS_PER_WORKER * previous.getWorkersCount())));
             ReplicationReport report = administration.fetchReplicationReport();
-            int unitCount = findWorker(report, workerId).getUnitCount();
-            if (unitCount == 0) {
+            WorkerReplication worker = findWorker(report, workerId);
+            int unitCount = worker.getUnitCount() + worker.getRequiredSurplusCount();
+            if (unitCount == 0 && !worker.getUnresponsive()) {
                 Terminal.showProgress("");
                 return;
             }
             Terminal.showProgress(unitCount + " units remain");
-            idlePollCount =
-                    report.getReleasesList().stream().anyMatch(ReleaseReplication::getMoving) ? 0 : idlePollCount + 1;
+            boolean isMoving = report.getReleasesList().stream().anyMatch(ReleaseReplication::getMoving);
+            idlePollCount = isMoving || !report.equals(previous) ? 0 : idlePollCount + 1;
+            previous = report;
         }
         throw new SkyshardException(
                 ErrorCode.CONFLICT,
                 workerId
-                        + " still holds replicas, because no other failure domain can take them or they have no live source; it stays draining until a worker is added or 'skyshard cluster undrain' is run");
+                        + " still holds replicas, because no other failure domain can take them or their other replicas are not verified (see 'skyshard cluster health'); it stays draining until a worker is added or 'skyshard cluster undrain' is run");
     }
 }

@@ -50,7 +50,8 @@ public final class FileFetcher {
                 "no live node has an intact replica of " + file.name() + (failures.isEmpty() ? "" : " " + failures));
     }
 
-    private void copyFromSource(FileInfo file, NodeInfo source, IntConsumer throttle) {
+    /** Copies a file from one source; fails with CORRUPT_DATA if the file is missing or damaged there. */
+    public void copyFromSource(FileInfo file, NodeInfo source, IntConsumer throttle) {
         try (InputStream input = remoteFiles.openRange(source, file.name(), 0, -1);
                 PendingFile output = store.createFile(file.name())) {
             CRC32C checksum = new CRC32C();

@@ -3,8 +3,12 @@ package org.skyshard.cluster.placement;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.proto.PlacementMessage;
 import org.skyshard.common.ErrorCode;
@@ -18,6 +22,9 @@ import org.skyshard.common.SkyshardException;
  */
 public final class Placement {
     private static final int FORMAT_VERSION = 1;
+
+    /** The worker index of a replica that has no worker yet. */
+    static final int UNASSIGNED = -1;
 
     private final List<String> workerIds;
     private final List<String> failureDomains;
@@ -53,6 +60,27 @@ public final class Placement {
                 .mapToInt(id -> Collections.binarySearch(workerIds, id))
                 .toArray();
         return new Placement(workerIds, workerIds, replicationFactor, replicaCount, workerIndexes);
+    }
+
+    /** Creates a placement from indexes into the keys of {@code domainsById}, omitting the workers that hold nothing. */
+    static Placement fromSlots(
+            SortedMap<String, String> domainsById, int replicationFactor, int replicaCount, int[] slots) {
+        BitSet usedWorkers = new BitSet();
+        Arrays.stream(slots).forEach(usedWorkers::set);
+        int[] used = usedWorkers.stream().toArray();
+        int[] newIndexes = IntStream.range(0, domainsById.size())
+                .map(worker -> Arrays.binarySearch(used, worker))
+                .toArray();
+        return new Placement(
+                Arrays.stream(used)
+                        .mapToObj(List.copyOf(domainsById.keySet())::get)
+                        .toList(),
+                Arrays.stream(used)
+                        .mapToObj(List.copyOf(domainsById.values())::get)
+                        .toList(),
+                replicationFactor,
+                replicaCount,
+                Arrays.stream(slots).map(worker -> newIndexes[worker]).toArray());
     }
 
     public static Placement parseBytes(byte[] bytes) {
@@ -106,9 +134,47 @@ public final class Placement {
         return workerIds;
     }
 
-    /** Returns the failure domain of each of {@link #getWorkerIds}, which is needed while a worker is down. */
-    List<String> getFailureDomains() {
-        return failureDomains;
+    /** Returns a new map of the failure domain of each worker, which is needed while the worker is down. */
+    SortedMap<String, String> mapFailureDomains() {
+        SortedMap<String, String> domainsById = new TreeMap<>();
+        for (int worker = 0; worker < workerIds.size(); worker++) {
+            domainsById.put(workerIds.get(worker), failureDomains.get(worker));
+        }
+        return domainsById;
+    }
+
+    /** Returns {@code slotsPerUnit} indexes into {@code sortedIds} for each unit, padded with {@link #UNASSIGNED}. */
+    int[] createSlots(List<String> sortedIds, int slotsPerUnit) {
+        int[] newIndexes = workerIds.stream()
+                .mapToInt(id -> Collections.binarySearch(sortedIds, id))
+                .toArray();
+        int[] slots = new int[getUnitCount() * slotsPerUnit];
+        Arrays.setAll(
+                slots,
+                slot -> slot % slotsPerUnit < replicaCount
+                        ? newIndexes[getWorkerIndex(slot / slotsPerUnit, slot % slotsPerUnit)]
+                        : UNASSIGNED);
+        return slots;
+    }
+
+    /** Returns the same replicas in an order that balances scans. */
+    Placement orderReplicas(long[] unitBytes) {
+        int[] ordered = workerIndexes.clone();
+        ReplicaOrder.orderReplicas(unitBytes, ordered, replicaCount, workerIds.size());
+        return new Placement(workerIds, failureDomains, replicationFactor, replicaCount, ordered);
+    }
+
+    public String getWorkerId(int unit, int rank) {
+        return workerIds.get(getWorkerIndex(unit, rank));
+    }
+
+    public boolean isAssigned(int unit, String workerId) {
+        for (int rank = 0; rank < replicaCount; rank++) {
+            if (getWorkerId(unit, rank).equals(workerId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the index in {@link #getWorkerIds} of the unit's replica with this rank, without allocating. */

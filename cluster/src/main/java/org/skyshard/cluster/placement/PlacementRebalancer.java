@@ -1,202 +1,233 @@
 package org.skyshard.cluster.placement;
 
+import static org.skyshard.cluster.placement.Placement.UNASSIGNED;
+
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
 
 /**
- * Changes a placement as little as possible: it replaces evacuated workers, adds replicas when new failure domains
- * allow the replication factor, and fills workers that hold much less than their share.
+ * Builds a target placement that differs from the current one as little as possible. A move of the previous target is
+ * kept if its reason still holds, and is otherwise omitted, which cancels it. A unit without a verified replica does not
+ * move, and a replica keeps its worker if no other failure domain can take it.
  *
- * <p>Units of one copyset move to the same worker until that one is full, which keeps the number of copysets low.
+ * <p>A <em>slot</em> is one replica of one unit. Units of one copyset move to the same worker until that one has its
+ * share, which keeps the number of copysets low.
  */
-public final class PlacementRebalancer {
-    private static final int UNASSIGNED = -1;
-
-    /** A worker below this fraction of the mean load receives units. */
+final class PlacementRebalancer {
+    /** A worker below this fraction of the mean load starts to receive units. */
     private static final double UNDERLOAD_RATIO = 0.75;
 
-    /** The deviation from the mean load that a move may cause. */
+    /** The deviation from the mean load that a move may cause. A lost worker's units thus have about 33 receivers. */
     private static final double LOAD_TOLERANCE = 0.03;
 
-    private final Placement current;
+    private final ReplicaMoves previous;
+    private final ReplicaIndex index;
     private final long[] unitBytes;
+    private final SortedMap<String, String> domainsById;
     private final List<String> workerIds;
     private final List<String> failureDomains;
     private final int[] eligibleWorkers;
-    private final int[] movableUnits;
     private final int replicaCount;
     private final int[] slots;
     private final long[] storedBytes;
-    private long moveCount;
+    private final long[] incomingBytes;
+    private final long[] availableBytes;
 
-    private PlacementRebalancer(Placement current, long[] unitBytes, List<NodeInfo> eligible, Set<String> liveIds) {
-        this.current = current;
-        this.unitBytes =
-                Arrays.stream(unitBytes).map(bytes -> Math.max(1, bytes)).toArray();
-        SortedMap<String, String> domainsById = mapFailureDomains(current);
-        eligible.forEach(worker -> domainsById.put(worker.id(), worker.failureDomain()));
+    /** Starts from the current placement; {@code receivers} has the free bytes of each worker that may receive units. */
+    PlacementRebalancer(ReplicaMoves previous, ReplicaIndex index, long[] unitBytes, Map<NodeInfo, Long> receivers) {
+        this.previous = previous;
+        this.index = index;
+        this.unitBytes = unitBytes;
+        Placement current = previous.current();
+        domainsById = current.mapFailureDomains();
+        receivers.keySet().forEach(worker -> domainsById.put(worker.id(), worker.failureDomain()));
         workerIds = List.copyOf(domainsById.keySet());
         failureDomains = List.copyOf(domainsById.values());
-        eligibleWorkers = eligible.stream()
+        eligibleWorkers = receivers.keySet().stream()
                 .mapToInt(worker -> findWorker(worker.id()))
                 .sorted()
                 .toArray();
-        movableUnits = IntStream.range(0, unitBytes.length)
-                .filter(unit -> current.getReplicas(unit).stream().anyMatch(liveIds::contains))
-                .toArray();
-        int domainCount =
-                (int) eligible.stream().map(NodeInfo::failureDomain).distinct().count();
-        replicaCount = movableUnits.length < unitBytes.length
+        long domainCount = receivers.keySet().stream()
+                .map(NodeInfo::failureDomain)
+                .distinct()
+                .count();
+        replicaCount = IntStream.range(0, unitBytes.length).anyMatch(unit -> index.countHolders(unit) == 0)
                 ? current.getReplicaCount()
-                : Math.clamp(
-                        domainCount,
-                        current.getReplicaCount(),
-                        Math.max(current.getReplicaCount(), current.getReplicationFactor()));
-        slots = new int[unitBytes.length * replicaCount];
-        Arrays.fill(slots, UNASSIGNED);
+                : Math.max(current.getReplicaCount(), (int) Math.min(domainCount, current.getReplicationFactor()));
+        slots = current.createSlots(workerIds, replicaCount);
         storedBytes = new long[workerIds.size()];
-        int[] newIndexes =
-                current.getWorkerIds().stream().mapToInt(this::findWorker).toArray();
-        for (int unit = 0; unit < unitBytes.length; unit++) {
-            for (int rank = 0; rank < current.getReplicaCount(); rank++) {
-                assignSlot(unit * replicaCount + rank, newIndexes[current.getWorkerIndex(unit, rank)]);
+        incomingBytes = new long[workerIds.size()];
+        availableBytes = new long[workerIds.size()];
+        receivers.forEach((worker, bytes) -> availableBytes[findWorker(worker.id())] = bytes);
+        for (int slot = 0; slot < slots.length; slot++) {
+            if (slots[slot] != UNASSIGNED) {
+                storedBytes[slots[slot]] += getSlotBytes(slot);
             }
         }
-        moveCount = 0;
     }
 
     /**
-     * Returns a better placement, or nothing if no unit has to move. A unit without a live replica does not move, and a
-     * replica stays on an evacuated worker if no other failure domain can take it.
-     *
-     * @param eligible the workers that may receive units
-     * @param liveIds the workers that can be copied from
+     * Assigns the replicas that {@code failedIds} lack to other workers, and returns whether it assigned any. Each
+     * receiver gets a small share, even an empty one, because the largest share determines the duration. The share
+     * shrinks as moves finish, and a receiver keeps at most twice that, so a slow receiver's last moves go to others.
      */
-    public static Optional<Placement> planPlacement(
-            Placement current,
-            long[] unitBytes,
-            List<NodeInfo> eligible,
-            Set<String> liveIds,
-            Set<String> evacuatedIds) {
-        if (eligible.isEmpty()) {
-            return Optional.empty();
-        }
-        PlacementRebalancer rebalancer = new PlacementRebalancer(current, unitBytes, eligible, liveIds);
-        rebalancer.replaceEvacuatedWorkers(evacuatedIds);
-        long previousMoveCount;
-        do {
-            previousMoveCount = rebalancer.moveCount;
-            rebalancer.fillUnderloadedWorkers();
-        } while (rebalancer.moveCount > previousMoveCount);
-        return rebalancer.moveCount > 0 ? Optional.of(rebalancer.buildPlacement()) : Optional.empty();
-    }
-
-    /** Returns {@code target}, except that {@code incompleteUnits} keep their replicas from {@code current}. */
-    public static Placement mergePlacements(Placement current, Placement target, Set<Integer> incompleteUnits) {
-        if (incompleteUnits.isEmpty()) {
-            return target;
-        }
-        if (current.getReplicaCount() != target.getReplicaCount()) {
-            return current;
-        }
-        SortedMap<String, String> domainsById = mapFailureDomains(current);
-        domainsById.putAll(mapFailureDomains(target));
-        List<String> workerIds = List.copyOf(domainsById.keySet());
-        int[] slots = IntStream.range(0, current.getUnitCount())
-                .flatMap(unit -> (incompleteUnits.contains(unit) ? current : target)
-                        .getReplicas(unit).stream().mapToInt(id -> Collections.binarySearch(workerIds, id)))
+    boolean replaceMissingReplicas(Set<String> failedIds) {
+        int[] missingSlots = streamSlotsOf(failedIds)
+                .filter(slot -> !index.hasReplica(slot / replicaCount, workerIds.get(slots[slot])))
+                .boxed()
+                .sorted(Comparator.comparingInt(slot -> index.countHolders(slot / replicaCount)))
+                .mapToInt(Integer::intValue)
                 .toArray();
-        return createCompactPlacement(
-                workerIds,
-                List.copyOf(domainsById.values()),
-                current.getReplicationFactor(),
-                current.getReplicaCount(),
-                slots);
+        double missingBytes = (double) sumSlotBytes(missingSlots);
+        double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
+        double maxIncomingBytes =
+                Math.max(missingBytes / eligibleWorkers.length, Math.min(missingBytes, meanLoad) * LOAD_TOLERANCE);
+        return reassignSlots(missingSlots, maxIncomingBytes);
     }
 
-    private static SortedMap<String, String> mapFailureDomains(Placement placement) {
-        SortedMap<String, String> domainsById = new TreeMap<>();
-        for (int worker = 0; worker < placement.getWorkerIds().size(); worker++) {
-            domainsById.put(
-                    placement.getWorkerIds().get(worker),
-                    placement.getFailureDomains().get(worker));
-        }
-        return domainsById;
+    /** Adds a replica to each unit if new failure domains allow that within the replication factor. */
+    void addReplicas() {
+        reassignSlots(
+                IntStream.range(0, slots.length)
+                        .filter(slot -> slots[slot] == UNASSIGNED)
+                        .toArray(),
+                Double.POSITIVE_INFINITY);
     }
 
-    /** Omits the workers that hold nothing. */
-    private static Placement createCompactPlacement(
-            List<String> workerIds, List<String> failureDomains, int replicationFactor, int replicaCount, int[] slots) {
-        int[] used = Arrays.stream(slots).distinct().sorted().toArray();
-        return new Placement(
-                Arrays.stream(used).mapToObj(workerIds::get).toList(),
-                Arrays.stream(used).mapToObj(failureDomains::get).toList(),
-                replicationFactor,
-                replicaCount,
-                Arrays.stream(slots)
-                        .map(worker -> Arrays.binarySearch(used, worker))
-                        .toArray());
+    void drainWorkers(Set<String> drainingIds) {
+        reassignSlots(streamSlotsOf(drainingIds).toArray(), Double.POSITIVE_INFINITY);
     }
 
-    private Placement buildPlacement() {
-        ReplicaOrder.orderReplicas(unitBytes, slots, replicaCount, workerIds.size());
-        return createCompactPlacement(workerIds, failureDomains, current.getReplicationFactor(), replicaCount, slots);
+    /**
+     * Moves units to underloaded workers until they have the mean load.
+     *
+     * @param previousReceiverIds the result of the last call; these workers continue to receive above {@link #UNDERLOAD_RATIO}
+     * @return the underloaded workers that receive units
+     */
+    Set<String> balanceLoad(Set<String> previousReceiverIds) {
+        double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
+        int[] receivers = Arrays.stream(eligibleWorkers)
+                .filter(worker -> storedBytes[worker] < meanLoad * UNDERLOAD_RATIO
+                        || previousReceiverIds.contains(workerIds.get(worker)))
+                .toArray();
+        reuseCopies(receivers, meanLoad);
+        boolean moved;
+        do {
+            moved = fillWorkers(receivers, meanLoad);
+        } while (moved);
+        return Arrays.stream(receivers)
+                .filter(worker -> incomingBytes[worker] > 0)
+                .mapToObj(workerIds::get)
+                .collect(Collectors.toSet());
     }
 
-    private void replaceEvacuatedWorkers(Set<String> evacuatedIds) {
-        IntPredicate needsWorker =
-                slot -> slots[slot] == UNASSIGNED || evacuatedIds.contains(workerIds.get(slots[slot]));
-        int[] vacantSlots = streamMovableSlots().filter(needsWorker).toArray();
-        long vacantBytes =
-                Arrays.stream(vacantSlots).mapToLong(this::getSlotBytes).sum();
-        double maxLoad = (sumEligibleBytes() + vacantBytes) * (1 + LOAD_TOLERANCE) / eligibleWorkers.length;
-        Map<Set<Integer>, Integer> receiversByCopyset = new HashMap<>();
+    /** Requires a call of {@link #addReplicas}. */
+    Placement buildPlacement() {
+        return Placement.fromSlots(domainsById, previous.current().getReplicationFactor(), replicaCount, slots);
+    }
+
+    private boolean reassignSlots(int[] vacantSlots, double maxIncomingBytes) {
+        double maxLoad =
+                (sumEligibleBytes() + sumSlotBytes(vacantSlots)) * (1 + LOAD_TOLERANCE) / eligibleWorkers.length;
+        List<Integer> remainingSlots = new ArrayList<>();
         for (int slot : vacantSlots) {
-            Set<Integer> copyset = findOtherReplicas(slot);
+            streamCopyHolders(slot / replicaCount)
+                    .filter(worker -> canHold(worker, slot))
+                    .filter(worker -> incomingBytes[worker] < 2 * maxIncomingBytes
+                            || index.hasReplica(slot / replicaCount, workerIds.get(worker)))
+                    .findFirst()
+                    .ifPresentOrElse(worker -> assignSlot(slot, worker), () -> remainingSlots.add(slot));
+        }
+        boolean assigned = remainingSlots.size() < vacantSlots.length;
+        Map<Long, Integer> receiversByCopyset = new HashMap<>();
+        for (int slot : remainingSlots) {
+            long copyset = hashOtherReplicas(slot);
             int receiver = receiversByCopyset.getOrDefault(copyset, UNASSIGNED);
-            if (receiver == UNASSIGNED || storedBytes[receiver] + getSlotBytes(slot) > maxLoad) {
-                receiver = UNASSIGNED;
-                for (int worker : eligibleWorkers) {
-                    if ((receiver == UNASSIGNED || storedBytes[worker] < storedBytes[receiver])
-                            && canHold(worker, slot)) {
-                        receiver = worker;
-                    }
-                }
+            if (receiver == UNASSIGNED
+                    || !canReceive(receiver, slot)
+                    || storedBytes[receiver] + getSlotBytes(slot) > maxLoad
+                    || incomingBytes[receiver] >= maxIncomingBytes) {
+                receiver = selectReceiver(slot, maxIncomingBytes);
             }
             if (receiver != UNASSIGNED) {
                 receiversByCopyset.put(copyset, receiver);
                 assignSlot(slot, receiver);
+                assigned = true;
             }
         }
+        return assigned;
     }
 
-    /** Each move lowers the larger of two loads, so repeated calls converge. */
-    private void fillUnderloadedWorkers() {
-        double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
+    /** Returns the least loaded worker below {@code maxIncomingBytes}, or else the one with the fewest incoming bytes. */
+    private int selectReceiver(int slot, double maxIncomingBytes) {
+        int receiver = UNASSIGNED;
+        long minCost = Long.MAX_VALUE;
+        for (int worker : eligibleWorkers) {
+            long cost = incomingBytes[worker] < maxIncomingBytes
+                    ? storedBytes[worker]
+                    : Long.MAX_VALUE / 2 + incomingBytes[worker];
+            if (cost < minCost && canReceive(worker, slot)) {
+                receiver = worker;
+                minCost = cost;
+            }
+        }
+        return receiver;
+    }
+
+    /** Keeps the moves to {@code receivers}, and returns units to workers that still store them, if the balance gains. */
+    private void reuseCopies(int[] receivers, double meanLoad) {
+        long[] initialBytes = storedBytes.clone();
+        IntStream unitsWithSurplus = IntStream.range(0, unitBytes.length)
+                .filter(unit -> index.countHolders(unit) > index.countPlacedReplicas(unit, previous.current()));
+        IntStream.concat(unitsWithSurplus, previous.streamMovingUnits())
+                .filter(unit -> index.countHolders(unit) > 0)
+                .forEach(unit -> streamCopyHolders(unit)
+                        .filter(worker -> Arrays.binarySearch(receivers, worker) >= 0
+                                || (index.hasReplica(unit, workerIds.get(worker))
+                                        && initialBytes[worker] < meanLoad * (1 - LOAD_TOLERANCE)))
+                        .filter(worker -> storedBytes[worker] < meanLoad || isInPreviousTarget(unit, worker))
+                        .forEach(worker -> moveUnitTo(worker, unit, meanLoad)));
+    }
+
+    /** The previous donor comes first, so that an unchanged move leaves the target unchanged. */
+    private void moveUnitTo(int receiver, int unit, double meanLoad) {
+        IntStream.range(unit * replicaCount, (unit + 1) * replicaCount)
+                .filter(slot -> slots[slot] != receiver && isEligible(slots[slot]) && canHold(receiver, slot))
+                .filter(slot -> improvesBalance(receiver, slot)
+                        || (storedBytes[receiver] < meanLoad
+                                && isInPreviousTarget(unit, receiver)
+                                && !isInPreviousTarget(unit, slots[slot])))
+                .boxed()
+                .min(Comparator.comparing((Integer slot) -> isInPreviousTarget(unit, slots[slot]))
+                        .thenComparingLong(slot -> -storedBytes[slots[slot]]))
+                .ifPresent(slot -> assignSlot(slot, receiver));
+    }
+
+    /** Returns whether a unit moved. Each move lowers the larger of two loads, so repeated calls converge. */
+    private boolean fillWorkers(int[] candidates, double meanLoad) {
         int[] receivers = Arrays.stream(eligibleWorkers)
-                .filter(worker -> storedBytes[worker] < meanLoad * UNDERLOAD_RATIO)
+                .filter(worker -> storedBytes[worker]
+                        < meanLoad
+                                * (Arrays.binarySearch(candidates, worker) >= 0 ? 1 - LOAD_TOLERANCE : UNDERLOAD_RATIO))
                 .toArray();
         if (receivers.length == 0) {
-            return;
+            return false;
         }
         Map<Integer, List<Integer>> slotsByWorker =
                 streamMovableSlots().boxed().collect(Collectors.groupingBy(slot -> slots[slot]));
-        slotsByWorker
-                .values()
-                .forEach(list -> list.sort(
-                        Comparator.comparingInt(slot -> findOtherReplicas(slot).hashCode())));
+        slotsByWorker.values().forEach(list -> list.sort(Comparator.comparingLong(this::hashOtherReplicas)));
+        boolean moved = false;
         // Donors are first trimmed to the mean, then to the tolerance. The last round is for few, large units.
         for (double minDonorLoad : new double[] {meanLoad, meanLoad * (1 - LOAD_TOLERANCE), 0}) {
             double goal = minDonorLoad > 0 ? meanLoad : meanLoad * UNDERLOAD_RATIO;
@@ -207,37 +238,73 @@ public final class PlacementRebalancer {
                         .toList();
                 for (int donor : donors) {
                     if (storedBytes[receiver] < goal && storedBytes[donor] > minDonorLoad) {
-                        moveSlots(slotsByWorker.getOrDefault(donor, List.of()), donor, receiver, minDonorLoad, goal);
+                        moved |= moveSlots(
+                                slotsByWorker.getOrDefault(donor, List.of()), donor, receiver, minDonorLoad, goal);
                     }
                 }
             }
         }
+        return moved;
     }
 
-    private void moveSlots(List<Integer> donorSlots, int donor, int receiver, double minDonorLoad, double goal) {
+    private boolean moveSlots(List<Integer> donorSlots, int donor, int receiver, double minDonorLoad, double goal) {
+        boolean moved = false;
         for (int slot : donorSlots) {
-            long bytes = getSlotBytes(slot);
             if (storedBytes[receiver] < goal
                     && slots[slot] == donor
-                    && storedBytes[donor] - bytes >= minDonorLoad
-                    && storedBytes[receiver] + bytes < storedBytes[donor]
-                    && canHold(receiver, slot)) {
+                    && storedBytes[donor] - getSlotBytes(slot) >= minDonorLoad
+                    && improvesBalance(receiver, slot)
+                    && canReceive(receiver, slot)) {
                 assignSlot(slot, receiver);
+                moved = true;
             }
         }
+        return moved;
     }
 
     private IntStream streamMovableSlots() {
-        return Arrays.stream(movableUnits)
-                .flatMap(unit -> IntStream.range(unit * replicaCount, (unit + 1) * replicaCount));
+        return IntStream.range(0, slots.length)
+                .filter(slot -> slots[slot] != UNASSIGNED && index.countHolders(slot / replicaCount) > 0);
     }
 
-    private Set<Integer> findOtherReplicas(int slot) {
+    private IntStream streamSlotsOf(Set<String> ids) {
+        return streamMovableSlots().filter(slot -> ids.contains(workerIds.get(slots[slot])));
+    }
+
+    /** Returns the eligible workers outside the current placement that store the unit, then those that are copying it. */
+    private IntStream streamCopyHolders(int unit) {
+        return Stream.concat(index.listHolders(unit).stream(), previous.listReceivers(unit).stream())
+                .filter(id -> !previous.current().isAssigned(unit, id))
+                .mapToInt(this::findWorker)
+                .filter(this::isEligible);
+    }
+
+    /** Returns a hash of the unit's other workers that does not depend on their order. */
+    private long hashOtherReplicas(int slot) {
         int first = slot - slot % replicaCount;
-        return IntStream.range(first, first + replicaCount)
-                .filter(other -> other != slot)
-                .mapToObj(other -> slots[other])
-                .collect(Collectors.toSet());
+        long hash = 0;
+        for (int other = first; other < first + replicaCount; other++) {
+            hash += other == slot ? 0 : ((long) slots[other] * slots[other] << 32) + slots[other];
+        }
+        return hash;
+    }
+
+    private boolean isInPreviousTarget(int unit, int worker) {
+        return previous.target().isAssigned(unit, workerIds.get(worker));
+    }
+
+    private boolean isEligible(int worker) {
+        return Arrays.binarySearch(eligibleWorkers, worker) >= 0;
+    }
+
+    private boolean improvesBalance(int receiver, int slot) {
+        return storedBytes[receiver] + getSlotBytes(slot) < storedBytes[slots[slot]];
+    }
+
+    /** An added replica ignores the free space, because every unit needs one. Its copy then waits for space. */
+    private boolean canReceive(int worker, int slot) {
+        return (slots[slot] == UNASSIGNED || incomingBytes[worker] + getSlotBytes(slot) <= availableBytes[worker])
+                && canHold(worker, slot);
     }
 
     private boolean canHold(int worker, int slot) {
@@ -258,11 +325,15 @@ public final class PlacementRebalancer {
         }
         slots[slot] = worker;
         storedBytes[worker] += getSlotBytes(slot);
-        moveCount++;
+        incomingBytes[worker] += getSlotBytes(slot);
     }
 
     private long getSlotBytes(int slot) {
-        return unitBytes[slot / replicaCount];
+        return Math.max(1, unitBytes[slot / replicaCount]);
+    }
+
+    private long sumSlotBytes(int[] selectedSlots) {
+        return Arrays.stream(selectedSlots).mapToLong(this::getSlotBytes).sum();
     }
 
     private long sumEligibleBytes() {

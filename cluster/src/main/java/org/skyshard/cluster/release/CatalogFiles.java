@@ -1,11 +1,13 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -16,6 +18,7 @@ import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
@@ -26,14 +29,20 @@ import org.skyshard.storage.StoredFile;
 /**
  * The manifests and placements that the catalog refers to. Every node keeps a durable copy of each, so a release stays
  * usable as long as any node survives. Former placements stay until the release is dropped, because a metadata backup
- * may refer to them. Thread-safe.
+ * may refer to them; the many intermediate placements of a move stay on their initial holders only. Thread-safe.
  */
 final class CatalogFiles {
     private static final int MIN_REPLICA_COUNT = 3;
+    private static final String INTERMEDIATE_SUFFIX = ".intermediate";
 
     private final ReleaseServices services;
     private final Map<String, ReleaseManifest> manifestsByHash = new ConcurrentHashMap<>();
     private final Map<String, Placement> placementsByName = new ConcurrentHashMap<>();
+    private final Map<ReleaseManifest, long[]> unitBytesByManifest =
+            new MapMaker().weakKeys().makeMap();
+
+    /** The local copies of intermediate placements of which this node is not an initial holder. */
+    private final Set<String> evictableNames = ConcurrentHashMap.newKeySet();
 
     private final Striped<Lock> loadLocks = Striped.lazyWeakLock(1 << 16);
 
@@ -78,8 +87,28 @@ final class CatalogFiles {
         });
     }
 
+    /** Returns the size of each unit. The caller must not modify the array. */
+    long[] loadUnitBytes(ReleaseRecord release) {
+        return unitBytesByManifest.computeIfAbsent(loadManifest(release), CatalogFiles::computeUnitBytes);
+    }
+
     Placement loadPlacement(FileReferenceMessage reference) {
-        return loadOnce(placementsByName, reference.getName(), () -> Placement.parseBytes(readFile(reference)));
+        return loadOnce(placementsByName, reference.getName(), () -> {
+            Placement placement = Placement.parseBytes(readFile(reference));
+            if (reference.getName().endsWith(INTERMEDIATE_SUFFIX)
+                    && !reference
+                            .getHolderIdsList()
+                            .contains(services.localNode().id())) {
+                evictableNames.add(reference.getName());
+            }
+            return placement;
+        });
+    }
+
+    ReplicaMoves loadMoves(ReleaseRecord release) {
+        Placement current = loadPlacement(release.getPlacement());
+        return new ReplicaMoves(
+                current, release.hasTargetPlacement() ? loadPlacement(release.getTargetPlacement()) : current);
     }
 
     FileReferenceMessage writeManifest(ReleaseManifest manifest) {
@@ -88,6 +117,13 @@ final class CatalogFiles {
 
     FileReferenceMessage writePlacement(String releaseDirectory, Placement placement) {
         return writeFile(getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID(), placement.toBytes());
+    }
+
+    /** Writes a target placement, or a current placement that a move in progress will replace. */
+    FileReferenceMessage writeIntermediatePlacement(String releaseDirectory, Placement placement) {
+        return writeFile(
+                getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID() + INTERMEDIATE_SUFFIX,
+                placement.toBytes());
     }
 
     /** Forgets whatever {@code snapshot} does not refer to. */
@@ -100,6 +136,12 @@ final class CatalogFiles {
         placementsByName
                 .keySet()
                 .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
+        for (String name : List.copyOf(evictableNames)) {
+            if (releases.stream().noneMatch(release -> refersToPlacement(release, name))
+                    && evictableNames.remove(name)) {
+                services.files().deleteByPrefix(name);
+            }
+        }
     }
 
     private static boolean refersToPlacement(ReleaseRecord release, String name) {

@@ -14,6 +14,11 @@ record CatalogSnapshot(CatalogRecord catalog, int version) {
         return ReleaseState.valueOf(release.getState());
     }
 
+    static boolean haveSamePlacements(ReleaseRecord first, ReleaseRecord second) {
+        return first.getPlacement().equals(second.getPlacement())
+                && first.getTargetPlacement().equals(second.getTargetPlacement());
+    }
+
     Optional<ReleaseRecord> findByName(String name) {
         return catalog.getReleasesList().stream()
                 .filter(release -> release.getName().equals(name))

@@ -19,6 +19,7 @@ import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.ReleaseManifest;
@@ -53,8 +54,9 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 services.localNode().id(),
                 services.settings().getDuration("release.lease", Duration.ofSeconds(10)),
                 loader::requestRun);
-        reporter = new ReplicationReporter(services, catalogFiles, lease::getSnapshot);
-        ReplicationManager replication = new ReplicationManager(services, catalogFiles);
+        ReplicaMonitor monitor = new ReplicaMonitor(services);
+        reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
+        ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter);
         tasks = List.of(
                 loader,
                 new BackgroundTask(
@@ -152,6 +154,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public ReplicationReport getReplicationReport() {
+        return reporter.getLastReport();
+    }
+
+    @Override
     public List<NodeInfo> getPlacementWorkers() {
         return services.membership().getWorkers().stream()
                 .filter(worker -> !isDraining(worker.id()))
@@ -243,7 +250,6 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 .keySet()
                 .removeIf(hash -> lease.getSnapshot().findByHash(hash).isEmpty());
         catalogFiles.evictUnreferenced(lease.getSnapshot());
-        var _ = reporter.refreshReport();
         if (services.membership().isConnected()) {
             new CatalogStore(services.metadata()).deleteDroppedDirectories(snapshot, services.files());
         }

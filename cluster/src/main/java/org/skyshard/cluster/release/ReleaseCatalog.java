@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.storage.ReleaseManifest;
 
 /** The releases of the cluster, as a coordinator sees them. Thread-safe. */
@@ -39,6 +40,9 @@ public interface ReleaseCatalog {
 
     /** Returns the cached releases in all states, sorted by name, without a metadata round trip. */
     List<ReleaseStatus> listReleases();
+
+    /** Returns the verified replicas as of the last poll of the workers, which is a few seconds old at most. */
+    ReplicationReport getReplicationReport();
 
     /** Returns the live workers that new releases are placed on, which excludes draining workers. */
     List<NodeInfo> getPlacementWorkers();

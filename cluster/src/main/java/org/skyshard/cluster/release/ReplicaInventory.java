@@ -1,130 +1,155 @@
 package org.skyshard.cluster.release;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.Arrays;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.VerifiedReplicas;
 import org.skyshard.storage.ReleaseManifest;
 import org.skyshard.storage.StoredFile;
 
-/** The files that one worker must hold of one release, under one pair of current and target placements. Immutable. */
+/** The replicas of one release that this worker stores or must store. Thread-safe; only changes wait for the disk. */
 final class ReplicaInventory {
-    private static final int REPLICATED_TABLE = -1;
-
-    private record Entry(FileInfo file, int unit) {}
-
     private final ReleaseServices services;
-    private final ReleaseRecord release;
+    private final CatalogFiles catalogFiles;
     private final ReleaseManifest manifest;
-    private final Placement placement;
-    private final Placement target;
-
-    /** In the order of repair: replicated tables, the units that queries expect here, and the target's units. */
-    private final Map<String, Entry> entriesByName = new LinkedHashMap<>();
+    private final Map<Integer, LocalReplica> replicasByUnit = new ConcurrentSkipListMap<>();
+    private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
+    private volatile ReleaseRecord release;
+    private volatile ReplicaMoves moves;
 
     ReplicaInventory(ReleaseServices services, CatalogFiles catalogFiles, ReleaseRecord release) {
         this.services = services;
+        this.catalogFiles = catalogFiles;
         this.release = release;
         manifest = catalogFiles.loadManifest(release);
-        placement = catalogFiles.loadPlacement(release.getPlacement());
-        target = release.hasTargetPlacement() ? catalogFiles.loadPlacement(release.getTargetPlacement()) : placement;
-        manifest.getReplicatedFiles().forEach(file -> addFile(file, REPLICATED_TABLE));
-        Stream.of(placement, target)
-                .flatMapToInt(assigned ->
-                        Arrays.stream(assigned.findUnits(services.localNode().id())))
-                .forEach(unit -> manifest.getUnitFiles(unit).forEach(file -> addFile(file, unit)));
+        moves = catalogFiles.loadMoves(release);
+        assignUnits();
     }
 
-    /** Returns whether {@code other} assigns the same files. */
-    boolean matchesPlacements(ReleaseRecord other) {
-        return release.getPlacement().equals(other.getPlacement())
-                && release.getTargetPlacement().equals(other.getTargetPlacement());
+    void updatePlacements(ReleaseRecord latest) {
+        if (!CatalogSnapshot.haveSamePlacements(release, latest)) {
+            moves = catalogFiles.loadMoves(latest);
+            release = latest;
+            assignUnits();
+        }
     }
 
-    List<FileInfo> listFiles() {
-        return entriesByName.values().stream().map(Entry::file).toList();
+    String getManifestHash() {
+        return manifest.getHash();
     }
 
-    Optional<FileInfo> findFile(String name) {
-        return Optional.ofNullable(entriesByName.get(name)).map(Entry::file);
+    ReplicaMoves getMoves() {
+        return moves;
     }
 
-    /** Returns the units of which a file is absent or has the wrong size. */
-    List<Integer> findMissingUnits() {
-        return entriesByName.values().stream()
-                .filter(entry ->
-                        entry.unit() != REPLICATED_TABLE && !services.files().hasExpectedSize(entry.file()))
-                .map(Entry::unit)
-                .distinct()
+    /** Returns the assigned and the surplus replicas, by ascending unit. */
+    Collection<LocalReplica> getReplicas() {
+        return replicasByUnit.values();
+    }
+
+    Optional<LocalReplica> findReplica(int unit) {
+        return Optional.ofNullable(replicasByUnit.get(unit));
+    }
+
+    Optional<ReplicaFile> findFile(String name) {
+        return Optional.ofNullable(filesByName.get(name));
+    }
+
+    Stream<ReplicaFile> streamAssignedFiles() {
+        return getReplicas().stream().filter(LocalReplica::isAssigned).flatMap(replica -> replica.getFiles().stream());
+    }
+
+    /** Detects files that were deleted or truncated. */
+    void checkFileSizes() {
+        filesByName.values().forEach(ReplicaFile::checkSize);
+    }
+
+    VerifiedReplicas describeReplicas() {
+        VerifiedReplicas.Builder verified = VerifiedReplicas.newBuilder().setManifestHash(getManifestHash());
+        for (LocalReplica replica : getReplicas()) {
+            if (replica.getUnit() == LocalReplica.REPLICATED_TABLES) {
+                verified.setLacksReplicatedTables(!replica.isVerified());
+            } else if (replica.isVerified() && replica.isAssigned()) {
+                verified.addAssignedUnits(replica.getUnit());
+            } else if (replica.isVerified()) {
+                verified.addSurplusUnits(replica.getUnit());
+            }
+        }
+        return verified.build();
+    }
+
+    /** Returns the other workers that either placement assigns the unit to. */
+    List<String> listPeerIds(int unit) {
+        // The first replica serves the unit's scans, so the others are asked before it.
+        return Stream.concat(moves.current().getReplicas(unit).reversed().stream(), moves.listReceivers(unit).stream())
+                .filter(id -> !id.equals(services.localNode().id()))
                 .toList();
     }
 
-    /** Replaces one of {@link #listFiles} by a verified copy from a peer that {@code isCandidate} accepts. */
-    void restoreFile(FileInfo file, Predicate<String> isCandidate, IntConsumer throttle) {
-        int unit = requireNonNull(entriesByName.get(file.name())).unit();
-        Iterator<NodeInfo> sources;
-        if (unit == REPLICATED_TABLE) {
-            sources = services.iterateSharedFileSources(release.getManifest().getHolderIdsList());
-        } else {
-            // The first replica serves the unit's scans, so the others are asked before it.
-            sources = services.iteratePeers(
-                    Stream.concat(placement.getReplicas(unit).reversed().stream(), target.getReplicas(unit).stream())
-                            .distinct()
-                            .filter(isCandidate));
-        }
-        services.fetcher().fetchFile(file, sources, throttle);
+    /** Returns the registered nodes that should hold the unit. */
+    Iterator<NodeInfo> iterateSources(int unit) {
+        return unit == LocalReplica.REPLICATED_TABLES
+                ? services.iterateSharedFileSources(release.getManifest().getHolderIdsList())
+                : services.iteratePeers(listPeerIds(unit).stream());
     }
 
     /**
-     * Deletes the files that are not in the manifest, which the load left behind, and returns the units that are stored
+     * Deletes the files that are not in the manifest, which the load left behind, and adds the units that are stored
      * here but assigned to other workers.
      */
-    List<Integer> sweepDirectory() {
+    void sweepDirectory() {
         Set<String> unassignedNames = new HashSet<>();
         collectUnassignedNames(release.getDirectory(), unassignedNames);
-        List<Integer> surplusUnits = new ArrayList<>();
         for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
             if (unassignedNames.removeAll(
                     manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
-                surplusUnits.add(unit);
+                addReplica(unit).setAssigned(false);
             }
         }
         unassignedNames.forEach(services.files()::deleteByPrefix);
-        return surplusUnits;
     }
 
-    /** Deletes a surplus unit if all its assigned replicas are live and have its files; returns whether it did. */
-    boolean deleteSurplusUnit(int unit, Consumer<String> deletionListener) {
-        List<FileInfo> files = Lists.transform(manifest.getUnitFiles(unit), CatalogFiles::describeFile);
-        for (String workerId : placement.getReplicas(unit)) {
-            Optional<NodeInfo> worker = services.membership().findNode(workerId);
-            if (worker.isEmpty()
-                    || !files.stream().allMatch(file -> services.remoteFiles().verifyFile(worker.get(), file, false))) {
-                return false;
+    /** Deletes a replica, unless it has been assigned here again. */
+    synchronized void deleteSurplusReplica(LocalReplica replica, Consumer<String> deletionListener) {
+        if (!replica.isAssigned() && replicasByUnit.remove(replica.getUnit(), replica)) {
+            for (ReplicaFile file : replica.getFiles()) {
+                String name = file.getInfo().name();
+                filesByName.remove(name);
+                services.files().deleteByPrefix(name);
+                deletionListener.accept(name);
             }
         }
-        for (FileInfo file : files) {
-            services.files().deleteByPrefix(file.name());
-            deletionListener.accept(file.name());
-        }
-        return true;
+    }
+
+    private synchronized void assignUnits() {
+        Set<Integer> assignedUnits = Sets.newHashSet(LocalReplica.REPLICATED_TABLES);
+        assignedUnits.addAll(
+                Ints.asList(moves.current().findUnits(services.localNode().id())));
+        assignedUnits.addAll(
+                Ints.asList(moves.target().findUnits(services.localNode().id())));
+        assignedUnits.stream().filter(unit -> !replicasByUnit.containsKey(unit)).forEach(this::addReplica);
+        getReplicas().forEach(replica -> replica.setAssigned(assignedUnits.contains(replica.getUnit())));
+    }
+
+    private LocalReplica addReplica(int unit) {
+        LocalReplica replica = new LocalReplica(services.files(), manifest, unit);
+        replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
+        replicasByUnit.put(unit, replica);
+        return replica;
     }
 
     /** Tolerates directories that disappear, because the load deletes its temporary files at the same time. */
@@ -133,13 +158,9 @@ final class ReplicaInventory {
             String name = directory + "/" + child;
             if (!services.files().containsFile(name)) {
                 collectUnassignedNames(name, names);
-            } else if (!entriesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name)) {
+            } else if (!filesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name)) {
                 names.add(name);
             }
         }
-    }
-
-    private void addFile(StoredFile file, int unit) {
-        entriesByName.putIfAbsent(file.name(), new Entry(CatalogFiles.describeFile(file), unit));
     }
 }

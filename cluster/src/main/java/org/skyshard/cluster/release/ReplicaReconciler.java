@@ -1,23 +1,22 @@
 package org.skyshard.cluster.release;
 
-import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.hash.Hashing;
 import io.grpc.BindableService;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.Subscription;
-import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.ReleaseManifest;
@@ -25,70 +24,65 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's {@link WorkerReleases}. One thread makes the local files match the catalog: it deletes dropped releases,
- * copies missing and damaged files from peers at a limited rate, and deletes replicas some time after they have moved.
+ * A worker's {@link WorkerReleases}. One thread follows the catalog: it deletes dropped releases, keeps a {@link
+ * ReplicaInventory} of each other release, and passes the missing and damaged replicas to the {@link CopyScheduler}.
  */
 public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
     private static final Duration FULL_PASS_INTERVAL = Duration.ofSeconds(30);
 
-    /** {@code surplusUnits} is used by the reconciliation thread only. */
-    private record ReleaseReplicas(ReplicaInventory inventory, List<Integer> surplusUnits, long createdNanos) {}
-
     private final ReleaseServices services;
     private final CatalogStore store;
     private final CatalogFiles catalogFiles;
-    private final RateLimiter repairRate;
-    private final Duration deletionDelay;
-    private final Map<String, ReleaseReplicas> replicasByHash = new ConcurrentHashMap<>();
-    private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
+    private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
     private final List<Consumer<String>> invalidationListeners = new CopyOnWriteArrayList<>();
-    private final CountDownLatch firstPass = new CountDownLatch(1);
-    private final BackgroundTask task =
-            new BackgroundTask("replica-reconciler", RETRY_INTERVAL, this::reconcileIfNeeded);
+    private final BackgroundTask task = new BackgroundTask("replica-reconciler", RETRY_INTERVAL, this::runPass);
+    private final CopyScheduler copies;
     private final ReplicaScrubber scrubber;
+    private final SurplusReplicaDeleter deleter;
     private final Subscription watch;
+    private final AtomicLong catalogChangeCount = new AtomicLong();
+
+    /** The value of {@link #catalogChangeCount} that all inventories reflect. Guarded by {@code this}. */
+    private long loadedChangeCount = -1;
+
     private volatile CatalogSnapshot snapshot;
-
-    /** Set by a catalog change or a damage report; a running pass then ends early and starts again. */
-    private volatile boolean passRequested = true;
-
-    private volatile int missingFileCount;
-    private long nextPassNanos = System.nanoTime();
+    private volatile boolean firstPassFinished;
+    private long nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
 
     public ReplicaReconciler(ReleaseServices services) {
         this.services = services;
         store = new CatalogStore(services.metadata());
         catalogFiles = new CatalogFiles(services);
-        repairRate = RateLimiter.create((double) services.settings().getBytes("repair.bytes_per_second", 64 << 20));
-        deletionDelay = services.settings().getDuration("repair.deletion_delay", Duration.ofMinutes(10));
+        copies = new CopyScheduler(services, new ReplicaFetcher(services, this::invalidateFile));
         snapshot = store.readCatalog();
-        services.counters().registerGauge("replica_files_missing", () -> missingFileCount);
-        watch = services.metadata().watchSubtree(CatalogStore.CATALOG_PATH, _ -> requestPass());
+        services.counters().registerGauge("replica_files_missing", this::countMissingFiles);
+        watch = services.metadata().watchSubtree(CatalogStore.CATALOG_PATH, _ -> {
+            catalogChangeCount.incrementAndGet();
+            task.requestRun();
+        });
         scrubber = new ReplicaScrubber(
                 services,
-                () -> replicasByHash.values().stream()
-                        .flatMap(replicas -> replicas.inventory().listFiles().stream())
+                () -> streamAssignedFiles()
+                        .filter(ReplicaFile::isVerified)
+                        .map(ReplicaFile::getInfo)
                         .toList(),
                 this::recordDamage);
+        deleter = new SurplusReplicaDeleter(services, inventoriesByHash.values(), copies, this::invalidateFile);
         task.start();
         task.requestRun();
     }
 
     /** Waits until the inventory was compared with the catalog and repaired. A longer repair continues afterwards. */
     public void awaitFirstPass(Duration timeout) {
-        if (!Uninterruptibles.awaitUninterruptibly(firstPass, timeout)) {
-            LOG.info("{} files are still being restored", missingFileCount);
+        if (!Concurrency.waitUntil(() -> firstPassFinished && copies.isIdle(), timeout)) {
+            LOG.info("{} files are still being restored", countMissingFiles());
         }
     }
 
     public BindableService createService() {
-        return new ReplicaService(
-                services,
-                catalogFiles,
-                hash -> Optional.ofNullable(replicasByHash.get(hash)).map(ReleaseReplicas::inventory),
-                this::invalidateFile);
+        return new ReplicaService(services, catalogFiles, this);
     }
 
     public boolean isDraining(String workerId) {
@@ -122,146 +116,121 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     public void close() {
         watch.close();
         scrubber.close();
+        deleter.close();
         task.close();
+        copies.close();
     }
 
-    private void recordDamage(String fileName) {
-        if (damagedNames.add(fileName)) {
-            requestPass();
+    ReplicaStatus reportStatus(ReplicaStatusRequest request) {
+        if (request.getRefresh()) {
+            loadCatalogChanges();
+            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
+            task.requestRun();
+        }
+        if (request.hasCopyHints() && copies.updateHints(request.getCopyHints())) {
+            task.requestRun();
+        }
+        ReplicaStatus.Builder status = ReplicaStatus.newBuilder();
+        inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
+        long fingerprint = Hashing.farmHashFingerprint64()
+                .hashBytes(status.build().toByteArray())
+                .asLong();
+        if (fingerprint == request.getKnownFingerprint()) {
+            status.clearReleases();
+        }
+        return status.setFingerprint(fingerprint)
+                .setAvailableBytes(services.files().getAvailableBytes())
+                .setHasPendingCopies(copies.hasPendingCopies())
+                .setCopiedBytes(copies.getCopiedBytes())
+                .build();
+    }
+
+    Optional<ReplicaInventory> findInventory(String manifestHash) {
+        return Optional.ofNullable(inventoriesByHash.get(manifestHash));
+    }
+
+    /** The file does not count as verified until it has been checksummed or replaced. */
+    void recordDamage(String fileName) {
+        if (findFile(fileName).map(ReplicaFile::markSuspect).orElse(false)) {
+            task.requestRun();
         }
     }
 
-    private void requestPass() {
-        passRequested = true;
-        task.requestRun();
+    void recordRepair(String fileName) {
+        invalidateFile(fileName);
+        findFile(fileName).ifPresent(ReplicaFile::markVerified);
+    }
+
+    private Optional<ReplicaFile> findFile(String name) {
+        return inventoriesByHash.values().stream()
+                .flatMap(inventory -> inventory.findFile(name).stream())
+                .findAny();
+    }
+
+    private Stream<ReplicaFile> streamAssignedFiles() {
+        return inventoriesByHash.values().stream().flatMap(ReplicaInventory::streamAssignedFiles);
+    }
+
+    private long countMissingFiles() {
+        return streamAssignedFiles().filter(file -> !file.isVerified()).count();
     }
 
     private void invalidateFile(String name) {
         invalidationListeners.forEach(listener -> listener.accept(name));
     }
 
-    private void reconcileIfNeeded() {
-        if (!passRequested && System.nanoTime() - nextPassNanos < 0) {
-            return;
+    private void runPass() {
+        if (System.nanoTime() - nextFullPassNanos >= 0) {
+            nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
+            catalogChangeCount.incrementAndGet();
+            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
         }
-        passRequested = false;
-        nextPassNanos = System.nanoTime();
         try {
-            if (reconcileReleases()) {
-                nextPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
-            }
+            loadCatalogChanges();
         } finally {
-            firstPass.countDown();
+            copies.scheduleCopies(inventoriesByHash.values());
+            firstPassFinished = true;
         }
     }
 
-    /** Returns whether nothing remains to be done. */
-    private boolean reconcileReleases() {
+    private synchronized void loadCatalogChanges() {
+        long changeCount = catalogChangeCount.get();
+        if (changeCount == loadedChangeCount) {
+            return;
+        }
         CatalogSnapshot latest = store.readCatalog();
         snapshot = latest;
-        replicasByHash.keySet().removeIf(hash -> latest.findByHash(hash).isEmpty());
+        for (ReplicaInventory inventory : List.copyOf(inventoriesByHash.values())) {
+            if (latest.findByHash(inventory.getManifestHash()).isEmpty()) {
+                inventoriesByHash.remove(inventory.getManifestHash());
+                // Cancels the running copies.
+                inventory.getReplicas().forEach(replica -> replica.setAssigned(false));
+            }
+        }
         catalogFiles.evictUnreferenced(latest);
         store.deleteDroppedDirectories(latest, services.files()).forEach(this::invalidateFile);
         boolean complete = true;
         for (ReleaseRecord release : latest.listCompleteReleases()) {
             complete &= updateInventory(release);
         }
-        complete &= restoreFiles();
-        for (ReleaseReplicas replicas : replicasByHash.values()) {
-            if (System.nanoTime() - replicas.createdNanos() >= deletionDelay.toNanos()) {
-                replicas.surplusUnits()
-                        .removeIf(unit ->
-                                !passRequested && replicas.inventory().deleteSurplusUnit(unit, this::invalidateFile));
-            } else if (deletionDelay.compareTo(FULL_PASS_INTERVAL) < 0) {
-                complete &= replicas.surplusUnits().isEmpty();
-            }
+        if (complete) {
+            loadedChangeCount = changeCount;
         }
-        return complete;
     }
 
     private boolean updateInventory(ReleaseRecord release) {
-        ReleaseReplicas known = replicasByHash.get(release.getManifestHash());
-        if (known != null && known.inventory().matchesPlacements(release)) {
-            return true;
-        }
-        // An outdated inventory could delete a unit that has been assigned here again.
-        replicasByHash.remove(release.getManifestHash());
         try {
-            ReplicaInventory inventory = new ReplicaInventory(services, catalogFiles, release);
-            replicasByHash.put(
-                    release.getManifestHash(),
-                    new ReleaseReplicas(inventory, inventory.sweepDirectory(), System.nanoTime()));
-
+            ReplicaInventory inventory = inventoriesByHash.get(release.getManifestHash());
+            if (inventory == null) {
+                inventory = new ReplicaInventory(services, catalogFiles, release);
+                inventory.sweepDirectory();
+                inventoriesByHash.put(release.getManifestHash(), inventory);
+            }
+            inventory.updatePlacements(release);
             return true;
         } catch (SkyshardException failure) {
             LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());
             return false;
         }
-    }
-
-    private boolean restoreFiles() {
-        Map<FileInfo, ReplicaInventory> badFiles = findBadFiles();
-        int previousCount = missingFileCount;
-        int remainingCount = badFiles.size();
-        missingFileCount = remainingCount;
-        Map<String, Boolean> liveness = new HashMap<>();
-        String lastFailure = null;
-        for (Map.Entry<FileInfo, ReplicaInventory> entry : badFiles.entrySet()) {
-            FileInfo file = entry.getKey();
-            try {
-                if (services.files().getAvailableBytes() < file.sizeBytes()) {
-                    throw new SkyshardException(
-                            ErrorCode.RESOURCE_EXHAUSTED, "the disk has no space for " + file.name());
-                }
-                entry.getValue()
-                        .restoreFile(
-                                file,
-                                id -> liveness.computeIfAbsent(
-                                        id,
-                                        _ -> services.membership().findNode(id).isPresent()),
-                                bytes -> repairRate.acquire(Math.max(1, bytes)));
-                invalidateFile(file.name());
-                damagedNames.remove(file.name());
-                services.counters().getCounter("repaired_files").increment();
-                services.counters().getCounter("repaired_bytes").add(file.sizeBytes());
-                missingFileCount = --remainingCount;
-                if (passRequested) {
-                    break;
-                }
-            } catch (SkyshardException failure) {
-                if (failure.getCode() == ErrorCode.CANCELLED) {
-                    throw failure;
-                }
-                lastFailure = failure.getMessage();
-            }
-        }
-        if (lastFailure != null && remainingCount != previousCount) {
-            LOG.warn("{} files cannot be restored yet; last failure: {}", remainingCount, lastFailure);
-        }
-        return remainingCount == 0;
-    }
-
-    /** Returns the reported files that fail their checksum, followed by the files that are absent or truncated. */
-    private Map<FileInfo, ReplicaInventory> findBadFiles() {
-        List<ReplicaInventory> inventories =
-                replicasByHash.values().stream().map(ReleaseReplicas::inventory).toList();
-        Map<FileInfo, ReplicaInventory> badFiles = new LinkedHashMap<>();
-        for (String name : List.copyOf(damagedNames)) {
-            int previousSize = badFiles.size();
-            inventories.forEach(inventory -> inventory
-                    .findFile(name)
-                    .filter(file -> !services.files().isIntact(file, _ -> {}))
-                    .ifPresent(file -> badFiles.put(file, inventory)));
-            if (badFiles.size() == previousSize) {
-                damagedNames.remove(name);
-                invalidateFile(name);
-            }
-        }
-        for (ReplicaInventory inventory : inventories) {
-            inventory.listFiles().stream()
-                    .filter(file -> !services.files().hasExpectedSize(file))
-                    .forEach(file -> badFiles.putIfAbsent(file, inventory));
-        }
-        return badFiles;
     }
 }

@@ -2,42 +2,55 @@ package org.skyshard.cluster.release;
 
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.skyshard.cluster.file.FileInfo;
-import org.skyshard.cluster.proto.MissingUnits;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.proto.VerifyReplicasResponse;
+import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.rpc.RpcErrors;
-import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** Answers coordinators' questions about a worker's replicas. */
+/** Answers other nodes' questions about a worker's replicas. */
 final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     private static final int MAX_REPORTED_LINES = 100;
     private static final int VERIFICATION_THREADS = 4;
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
-    private final Function<String, Optional<ReplicaInventory>> reconciledInventories;
-    private final Consumer<String> repairListener;
+    private final ReplicaReconciler reconciler;
 
-    ReplicaService(
-            ReleaseServices services,
-            CatalogFiles catalogFiles,
-            Function<String, Optional<ReplicaInventory>> reconciledInventories,
-            Consumer<String> repairListener) {
+    /** A new worker is asked by hundreds of donors at once; their requests wait here without a thread. */
+    private final Executor checksumExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("unit-verifier").factory());
+
+    ReplicaService(ReleaseServices services, CatalogFiles catalogFiles, ReplicaReconciler reconciler) {
         this.services = services;
         this.catalogFiles = catalogFiles;
-        this.reconciledInventories = reconciledInventories;
-        this.repairListener = repairListener;
+        this.reconciler = reconciler;
     }
 
     @Override
@@ -48,11 +61,14 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     catalogFiles,
                     release.toBuilder().clearTargetPlacement().build());
             Context call = Context.current();
-            List<Callable<VerifyReplicasResponse>> checks = inventory.listFiles().stream()
-                    .<Callable<VerifyReplicasResponse>>map(file -> () -> call.isCancelled()
+            List<Callable<VerifyReplicasResponse>> checks = new ArrayList<>();
+            for (LocalReplica replica : inventory.getReplicas()) {
+                for (ReplicaFile file : replica.getFiles()) {
+                    checks.add(() -> call.isCancelled()
                             ? VerifyReplicasResponse.getDefaultInstance()
-                            : verifyFile(inventory, file))
-                    .toList();
+                            : verifyFile(file.getInfo(), () -> inventory.iterateSources(replica.getUnit())));
+                }
+            }
             VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
             try (ExecutorService executor = Executors.newFixedThreadPool(
                     VERIFICATION_THREADS,
@@ -69,22 +85,37 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         });
     }
 
-    /** Answers only once the reconciler uses this target, because until then it may still delete the units. */
     @Override
-    public void getMissingUnits(ReleaseRecord release, StreamObserver<MissingUnits> observer) {
-        RpcErrors.sendResponse(
-                observer,
-                () -> MissingUnits.newBuilder()
-                        .addAllUnits(reconciledInventories
-                                .apply(release.getManifestHash())
-                                .filter(inventory -> inventory.matchesPlacements(release))
-                                .orElseThrow(() -> new SkyshardException(
-                                        ErrorCode.UNAVAILABLE, "the target placement is not loaded yet"))
-                                .findMissingUnits())
-                        .build());
+    public void getReplicaStatus(ReplicaStatusRequest request, StreamObserver<ReplicaStatus> observer) {
+        RpcErrors.sendResponse(observer, () -> reconciler.reportStatus(request));
     }
 
-    private VerifyReplicasResponse verifyFile(ReplicaInventory inventory, FileInfo file) {
+    /** A surplus replica is not confirmed, or two workers could each delete theirs because the other has one. */
+    @Override
+    public void verifyUnit(VerifyUnitRequest request, StreamObserver<VerifyFileResponse> observer) {
+        Context call = Context.current();
+        Predicate<ReplicaFile> isIntact = file -> file.isVerified()
+                && (!request.getVerifyChecksums() || (!call.isCancelled() && file.verifyChecksum(_ -> {})));
+        Executor executor = request.getVerifyChecksums() ? checksumExecutor : Runnable::run;
+        executor.execute(() -> RpcErrors.sendResponse(
+                observer,
+                () -> VerifyFileResponse.newBuilder()
+                        .setIntact(reconciler
+                                .findInventory(request.getManifestHash())
+                                .flatMap(inventory -> inventory.findReplica(request.getUnit()))
+                                .filter(replica ->
+                                        replica.getFiles().stream().allMatch(isIntact) && replica.isAssigned())
+                                .isPresent())
+                        .build()));
+    }
+
+    @Override
+    public void reportDamagedFile(FileReferenceMessage file, StreamObserver<EmptyMessage> observer) {
+        reconciler.recordDamage(file.getName());
+        RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+    }
+
+    private VerifyReplicasResponse verifyFile(FileInfo file, Supplier<Iterator<NodeInfo>> sources) {
         if (services.files().isIntact(file, _ -> {})) {
             services.files().syncFiles(List.of(file));
             return VerifyReplicasResponse.getDefaultInstance();
@@ -92,12 +123,13 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         String problem = services.localNode().id() + ": " + file.name()
                 + (services.files().containsFile(file.name()) ? " was damaged" : " was missing");
         try {
-            inventory.restoreFile(file, _ -> true, _ -> {});
-            repairListener.accept(file.name());
+            services.fetcher().fetchFile(file, sources.get(), _ -> {});
+            reconciler.recordRepair(file.name());
             return VerifyReplicasResponse.newBuilder()
                     .addRepaired(problem + " and is repaired")
                     .build();
         } catch (SkyshardException failure) {
+            reconciler.recordDamage(file.name());
             return VerifyReplicasResponse.newBuilder()
                     .addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage())
                     .build();

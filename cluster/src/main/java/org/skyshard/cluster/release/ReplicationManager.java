@@ -1,188 +1,184 @@
 package org.skyshard.cluster.release;
 
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.CopyPrioritizer;
+import org.skyshard.cluster.placement.MovePlanner;
 import org.skyshard.cluster.placement.Placement;
-import org.skyshard.cluster.placement.PlacementRebalancer;
-import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.placement.ReplicaIndex;
+import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores replication and balance. It publishes a target placement, waits until the workers have copied and verified
- * their new units, and then makes the completed units' new replicas visible to queries. Workers delete a former replica
- * only later. Every coordinator tracks absences, and the one with the lowest ID acts; a second actor is harmless,
- * because each step compares and sets the catalog. Called by one thread.
+ * Restores replication and balance. In each round it polls the workers, runs the {@link MovePlanner} of each release,
+ * and publishes the changed placements, which the workers then reconcile their files with. Every coordinator plans, and
+ * the one with the lowest ID publishes; a second publisher is harmless, because each change compares and sets the
+ * catalog. Called by one thread.
  */
 final class ReplicationManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicationManager.class);
 
-    /** Everything that a plan depends on. */
-    private record PlanInputs(
-            String placementName, List<NodeInfo> eligible, Set<String> evacuatedIds, Set<String> liveIds) {}
+    /** Limits a coordinator to 200 status requests per second. */
+    private static final Duration POLL_INTERVAL_PER_WORKER = Duration.ofMillis(5);
 
-    private record Progress(String targetName, PlanInputs inputs, int incompleteCount, long changedNanos) {}
+    /** The interval of plans whose inputs have not changed, apart from the workers' free space. */
+    private static final Duration IDLE_PLAN_INTERVAL = Duration.ofMinutes(1);
+
+    /**
+     * Every worker fetches every placement, at 2 bytes for each replica. This interval between commits, for each replica
+     * and worker, limits that traffic to 40 MB/s: 9 s for 600,000 replicas on 300 workers, and 30 s on 1,000.
+     */
+    private static final long COMMIT_INTERVAL_NANOS_PER_ENTRY = 50;
+
+    private static final class ReleasePlan {
+        final MovePlanner planner;
+        List<Object> settledInputs = List.of();
+        long plannedNanos;
+        Set<String> publishedFailedIds = Set.of();
+        long nextCommitNanos = System.nanoTime();
+
+        ReleasePlan(MovePlanner planner) {
+            this.planner = planner;
+        }
+    }
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
     private final CatalogStore store;
+    private final ReplicaMonitor monitor;
+    private final ReplicationReporter reporter;
     private final Duration repairDelay;
+    private final CopyStallDetector stallDetector;
+    private final Map<String, ReleasePlan> plansByHash = new HashMap<>();
+    private CopyPrioritizer prioritizer = new CopyPrioritizer();
+    private long nextPollNanos = System.nanoTime();
 
-    /** A move without progress for this long is committed as far as it got, and planned again. */
-    private final Duration stallTimeout;
-
-    private final Map<String, Long> absentSinceNanos = new HashMap<>();
-    private final Map<String, PlanInputs> settledInputsByHash = new HashMap<>();
-    private final Map<String, Progress> progressByHash = new HashMap<>();
-
-    ReplicationManager(ReleaseServices services, CatalogFiles catalogFiles) {
+    ReplicationManager(
+            ReleaseServices services, CatalogFiles catalogFiles, ReplicaMonitor monitor, ReplicationReporter reporter) {
         this.services = services;
         this.catalogFiles = catalogFiles;
+        this.monitor = monitor;
+        this.reporter = reporter;
         store = new CatalogStore(services.metadata());
         repairDelay = services.settings().getDuration("repair.delay", Duration.ofSeconds(60));
-        stallTimeout = services.settings().getDuration("repair.stall_timeout", Duration.ofSeconds(60));
+        stallDetector =
+                new CopyStallDetector(services.settings().getDuration("repair.stall_timeout", Duration.ofSeconds(60)));
     }
 
     void runMaintenance(CatalogSnapshot snapshot) {
-        if (!services.membership().isConnected()) {
-            absentSinceNanos.clear();
+        if (System.nanoTime() - nextPollNanos < 0) {
             return;
         }
-        List<NodeInfo> workers = services.membership().getWorkers();
-        Set<String> liveIds = workers.stream().map(NodeInfo::id).collect(Collectors.toSet());
-        absentSinceNanos.keySet().removeAll(liveIds);
-        List<String> drainingIds = snapshot.catalog().getDrainingWorkerIdsList();
-        List<NodeInfo> eligible = workers.stream()
-                .filter(worker -> !drainingIds.contains(worker.id()))
-                .toList();
-        boolean isLeader = services.membership().getCoordinators().stream()
-                .limit(1)
-                .anyMatch(node -> node.id().equals(services.localNode().id()));
+        nextPollNanos = System.nanoTime()
+                + POLL_INTERVAL_PER_WORKER.toNanos()
+                        * services.membership().getWorkers().size();
+        ReplicaMonitor.PollResult poll = monitor.pollWorkers(isLeader() ? prioritizer : null);
+        plansByHash
+                .keySet()
+                .removeIf(hash -> !services.membership().isConnected()
+                        || snapshot.findByHash(hash).isEmpty());
+        if (services.membership().isConnected()) {
+            maintainReleases(snapshot, poll);
+        }
+        reporter.updateReport(snapshot, poll);
+    }
+
+    private boolean isLeader() {
+        return services.membership().isConnected()
+                && services.membership().getCoordinators().stream()
+                        .limit(1)
+                        .anyMatch(node -> node.id().equals(services.localNode().id()));
+    }
+
+    private void maintainReleases(CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
+        Map<NodeInfo, Long> receivers = stallDetector.selectReceivers(poll.statuses(), System.nanoTime());
+        Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
+        prioritizer = new CopyPrioritizer();
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             try {
-                Placement placement = catalogFiles.loadPlacement(release.getPlacement());
-                Set<String> evacuatedIds = new HashSet<>(drainingIds);
-                placement.getWorkerIds().stream()
-                        .filter(id -> !liveIds.contains(id) && isLost(id))
-                        .forEach(evacuatedIds::add);
-                PlanInputs inputs = new PlanInputs(release.getPlacement().getName(), eligible, evacuatedIds, liveIds);
-                if (isLeader && release.hasTargetPlacement()) {
-                    advanceMove(release, placement, inputs);
-                } else if (isLeader && CatalogSnapshot.getState(release) != ReleaseState.DROPPING) {
-                    planMove(release, placement, inputs);
-                }
+                ReleasePlan plan = plansByHash.computeIfAbsent(
+                        release.getManifestHash(),
+                        _ -> new ReleasePlan(new MovePlanner(catalogFiles.loadUnitBytes(release), repairDelay)));
+                boolean rebalancingSuspended = CatalogSnapshot.getState(release) == ReleaseState.DROPPING
+                        || plansByHash.values().stream()
+                                .anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
+                ReplicaIndex index = poll.getIndex(release);
+                ReplicaMoves moves = maintainRelease(
+                        release, plan, new MovePlanner.Inputs(index, receivers, drainingIds, rebalancingSuspended));
+                prioritizer.addRelease(release.getManifestHash(), moves, index);
             } catch (SkyshardException failure) {
                 LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());
             }
         }
     }
 
-    private boolean isLost(String absentWorkerId) {
-        long now = System.nanoTime();
-        return now - absentSinceNanos.computeIfAbsent(absentWorkerId, _ -> now) >= repairDelay.toNanos();
+    /** Returns the moves that are published afterwards. */
+    private ReplicaMoves maintainRelease(ReleaseRecord release, ReleasePlan plan, MovePlanner.Inputs inputs) {
+        ReplicaMoves published = catalogFiles.loadMoves(release);
+        long nowNanos = System.nanoTime();
+        List<Object> comparedInputs = List.of(
+                published,
+                inputs.index(),
+                inputs.receivers().keySet(),
+                inputs.drainingIds(),
+                inputs.rebalancingSuspended());
+        if (comparedInputs.equals(plan.settledInputs) && nowNanos - plan.plannedNanos < IDLE_PLAN_INTERVAL.toNanos()) {
+            return published;
+        }
+        ReplicaMoves planned = plan.planner.planMoves(published, inputs, nowNanos);
+        plan.plannedNanos = nowNanos;
+        boolean needsCommit = isLeader() && !planned.equals(published);
+        plan.settledInputs =
+                planned.equals(published) && !plan.planner.hasIncompleteWorkers() ? comparedInputs : List.of();
+        boolean hasNewFailure = !plan.publishedFailedIds.containsAll(plan.planner.getFailedIds());
+        if (!needsCommit || (!hasNewFailure && nowNanos - plan.nextCommitNanos < 0)) {
+            return published;
+        }
+        publishMoves(release, published, planned);
+        if (!planned.target().equals(published.target())) {
+            LOG.info(
+                    "release {} has {} units to move; workers with missing replicas: {}",
+                    release.getName(),
+                    planned.streamMovingUnits().count(),
+                    plan.planner.getFailedIds());
+        }
+        plan.publishedFailedIds = plan.planner.getFailedIds();
+        Placement target = planned.target();
+        plan.nextCommitNanos = nowNanos
+                + COMMIT_INTERVAL_NANOS_PER_ENTRY
+                        * target.getUnitCount()
+                        * target.getReplicaCount()
+                        * target.getWorkerIds().size();
+        return planned;
     }
 
-    private void planMove(ReleaseRecord release, Placement placement, PlanInputs inputs) {
-        if (inputs.equals(settledInputsByHash.get(release.getManifestHash()))) {
-            return;
-        }
-        long[] unitBytes = CatalogFiles.computeUnitBytes(catalogFiles.loadManifest(release));
-        Optional<Placement> target = PlacementRebalancer.planPlacement(
-                placement, unitBytes, inputs.eligible(), inputs.liveIds(), inputs.evacuatedIds());
-        if (target.isEmpty()) {
-            settledInputsByHash.put(release.getManifestHash(), inputs);
-            return;
-        }
-        LOG.info("moving replicas of release {}; evacuated workers: {}", release.getName(), inputs.evacuatedIds());
-        FileReferenceMessage reference = catalogFiles.writePlacement(release.getDirectory(), target.get());
-        replacePlacements(release, builder -> builder.setTargetPlacement(reference));
-    }
-
-    private void advanceMove(ReleaseRecord release, Placement placement, PlanInputs inputs) {
-        Placement target = catalogFiles.loadPlacement(release.getTargetPlacement());
-        Map<String, List<Integer>> newUnitsByWorker = new HashMap<>();
-        for (int unit = 0; unit < target.getUnitCount(); unit++) {
-            List<String> currentReplicas = placement.getReplicas(unit);
-            for (String workerId : target.getReplicas(unit)) {
-                if (!currentReplicas.contains(workerId)) {
-                    newUnitsByWorker
-                            .computeIfAbsent(workerId, _ -> new ArrayList<>())
-                            .add(unit);
-                }
+    /** Changes the catalog only if the release still has the placements of {@code expected}. */
+    private void publishMoves(ReleaseRecord expected, ReplicaMoves published, ReplicaMoves planned) {
+        String directory = expected.getDirectory();
+        ReleaseRecord.Builder changed = expected.toBuilder();
+        if (planned.isEmpty()) {
+            changed.setPlacement(catalogFiles.writePlacement(directory, planned.current()))
+                    .clearTargetPlacement();
+        } else {
+            if (!planned.current().equals(published.current())) {
+                changed.setPlacement(catalogFiles.writeIntermediatePlacement(directory, planned.current()));
+            }
+            if (!planned.target().equals(published.target())) {
+                changed.setTargetPlacement(catalogFiles.writeIntermediatePlacement(directory, planned.target()));
             }
         }
-        Set<Integer> incompleteUnits = new HashSet<>();
-        Concurrency.mapInParallel(
-                        newUnitsByWorker.entrySet(),
-                        entry -> fetchMissingUnits(release, entry.getKey()).orElse(entry.getValue()))
-                .forEach(incompleteUnits::addAll);
-        Progress progress = updateProgress(release, inputs, incompleteUnits.size());
-        // A move that achieved nothing would be planned identically, and leave two placement files, again and again.
-        boolean replanningHelps = !progress.inputs().equals(inputs)
-                || !newUnitsByWorker.values().stream().allMatch(incompleteUnits::containsAll);
-        boolean abandon = (replanningHelps && System.nanoTime() - progress.changedNanos() > stallTimeout.toNanos())
-                || !inputs.liveIds().containsAll(newUnitsByWorker.keySet());
-        if (!incompleteUnits.isEmpty() && !abandon) {
-            return;
-        }
-        FileReferenceMessage merged = incompleteUnits.isEmpty()
-                ? release.getTargetPlacement()
-                : catalogFiles.writePlacement(
-                        release.getDirectory(),
-                        PlacementRebalancer.mergePlacements(placement, target, incompleteUnits));
-        replacePlacements(release, builder -> builder.setPlacement(merged).clearTargetPlacement());
-        LOG.info(
-                "committed a new placement of release {}; incomplete units: {}",
-                release.getName(),
-                incompleteUnits.size());
-    }
-
-    private Progress updateProgress(ReleaseRecord release, PlanInputs inputs, int incompleteCount) {
-        Progress progress = progressByHash.get(release.getManifestHash());
-        String targetName = release.getTargetPlacement().getName();
-        if (progress == null || !progress.targetName().equals(targetName)) {
-            progress = new Progress(targetName, inputs, incompleteCount, System.nanoTime());
-        } else if (incompleteCount < progress.incompleteCount()) {
-            progress = new Progress(targetName, progress.inputs(), incompleteCount, System.nanoTime());
-        }
-        progressByHash.put(release.getManifestHash(), progress);
-        return progress;
-    }
-
-    private Optional<List<Integer>> fetchMissingUnits(ReleaseRecord release, String workerId) {
-        try {
-            return services.membership()
-                    .findNode(workerId)
-                    .map(worker -> services.createReplicaStub(worker)
-                            .withDeadlineAfter(Duration.ofSeconds(10))
-                            .getMissingUnits(release)
-                            .getUnitsList());
-        } catch (StatusRuntimeException _) {
-            return Optional.empty();
-        }
-    }
-
-    /** Applies {@code change} only if the release still has the placements of {@code expected}. */
-    private void replacePlacements(ReleaseRecord expected, UnaryOperator<ReleaseRecord.Builder> change) {
         store.updateCatalog(snapshot -> snapshot
                 .findByHash(expected.getManifestHash())
-                .filter(release -> release.getPlacement().equals(expected.getPlacement())
-                        && release.getTargetPlacement().equals(expected.getTargetPlacement()))
+                .filter(release -> CatalogSnapshot.haveSamePlacements(release, expected))
                 .map(release -> snapshot.createUpdate(
-                        snapshot.putRelease(change.apply(release.toBuilder()).build())))
+                        snapshot.putRelease(changed.setState(release.getState()).build())))
                 .stream()
                 .toList());
     }

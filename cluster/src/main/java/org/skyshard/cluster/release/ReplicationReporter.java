@@ -1,70 +1,95 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaIndex;
+import org.skyshard.cluster.placement.ReplicaMoves;
+import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReleaseReplication;
+import org.skyshard.cluster.proto.ReplicaStatus;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.rpc.RpcErrors;
 
-/** Counts the live replicas of each unit, for operators and metrics. Thread-safe. */
+/** Counts the verified replicas of each unit, for operators and metrics. Thread-safe. */
 final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServiceImplBase {
     private final Membership membership;
     private final CatalogFiles catalogFiles;
+    private final ReplicaMonitor monitor;
     private final Supplier<CatalogSnapshot> snapshots;
     private volatile ReplicationReport lastReport = ReplicationReport.getDefaultInstance();
     private List<Object> lastInputs = List.of();
 
-    ReplicationReporter(ReleaseServices services, CatalogFiles catalogFiles, Supplier<CatalogSnapshot> snapshots) {
+    ReplicationReporter(
+            ReleaseServices services,
+            CatalogFiles catalogFiles,
+            ReplicaMonitor monitor,
+            Supplier<CatalogSnapshot> snapshots) {
         membership = services.membership();
         this.catalogFiles = catalogFiles;
+        this.monitor = monitor;
         this.snapshots = snapshots;
         services.counters()
                 .registerGauge(
                         "units_under_replicated",
-                        () -> lastReport.getReleasesList().stream()
-                                .mapToLong(ReleaseReplication::getUnderReplicatedUnitCount)
-                                .sum());
+                        () -> sumOverReleases(ReleaseReplication::getUnderReplicatedUnitCount));
         services.counters()
-                .registerGauge(
-                        "units_unavailable",
-                        () -> lastReport.getReleasesList().stream()
-                                .mapToLong(ReleaseReplication::getUnavailableUnitCount)
-                                .sum());
+                .registerGauge("units_unavailable", () -> sumOverReleases(ReleaseReplication::getUnavailableUnitCount));
+        services.counters()
+                .registerGauge("replica_bytes_moving", () -> sumOverReleases(ReleaseReplication::getMovingBytes));
     }
 
+    /** Never answers from an earlier poll, because an operator acts on the report by stopping a worker. */
     @Override
     public void getReplicationReport(EmptyMessage request, StreamObserver<ReplicationReport> observer) {
-        RpcErrors.sendResponse(observer, this::refreshReport);
+        RpcErrors.sendResponse(observer, () -> {
+            ReplicaMonitor.PollResult poll = monitor.refreshWorkers();
+            return updateReport(snapshots.get(), poll);
+        });
     }
 
-    synchronized ReplicationReport refreshReport() {
-        CatalogSnapshot snapshot = snapshots.get();
+    ReplicationReport getLastReport() {
+        return lastReport;
+    }
+
+    synchronized ReplicationReport updateReport(CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
         List<NodeInfo> liveWorkers = membership.getWorkers();
-        List<Object> inputs = List.of(snapshot.version(), liveWorkers);
+        List<Object> inputs = List.of(
+                snapshot.version(), liveWorkers, Maps.transformValues(poll.statuses(), ReplicaStatus::getFingerprint));
         if (!inputs.equals(lastInputs)) {
             SortedMap<String, WorkerReplication.Builder> workers = new TreeMap<>();
-            liveWorkers.forEach(worker -> getWorker(workers, worker.id()).setLive(true));
+            liveWorkers.forEach(worker -> getWorker(workers, worker.id())
+                    .setLive(true)
+                    .setUnresponsive(!poll.statuses().containsKey(worker)));
             snapshot.catalog()
                     .getDrainingWorkerIdsList()
                     .forEach(id -> getWorker(workers, id).setDraining(true));
             ReplicationReport.Builder report = ReplicationReport.newBuilder();
-            snapshot.listCompleteReleases().forEach(release -> report.addReleases(countReplicas(release, workers)));
+            for (ReleaseRecord release : snapshot.listCompleteReleases()) {
+                report.addReleases(describeRelease(release, poll.getIndex(release)));
+                addWorkerCounts(release, poll, workers);
+            }
             workers.values().forEach(report::addWorkers);
             lastReport = report.build();
             lastInputs = inputs;
         }
         return lastReport;
+    }
+
+    private long sumOverReleases(ToLongFunction<ReleaseReplication> field) {
+        return lastReport.getReleasesList().stream().mapToLong(field).sum();
     }
 
     private static WorkerReplication.Builder getWorker(
@@ -73,29 +98,59 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                 workerId, id -> WorkerReplication.newBuilder().setId(id));
     }
 
-    private ReleaseReplication countReplicas(ReleaseRecord release, Map<String, WorkerReplication.Builder> workers) {
-        Placement placement = catalogFiles.loadPlacement(release.getPlacement());
-        long[] unitBytes = CatalogFiles.computeUnitBytes(catalogFiles.loadManifest(release));
+    private ReleaseReplication describeRelease(ReleaseRecord release, ReplicaIndex index) {
+        ReplicaMoves moves = catalogFiles.loadMoves(release);
+        Placement placement = moves.current();
+        long[] unitBytes = catalogFiles.loadUnitBytes(release);
+        ReleaseReplication.Builder report = ReleaseReplication.newBuilder();
         int underReplicatedCount = 0;
         int unavailableCount = 0;
         for (int unit = 0; unit < unitBytes.length; unit++) {
-            int liveCount = 0;
-            for (String workerId : placement.getReplicas(unit)) {
-                WorkerReplication.Builder worker = getWorker(workers, workerId);
-                worker.setUnitCount(worker.getUnitCount() + 1)
-                        .setStoredBytes(worker.getStoredBytes() + unitBytes[unit]);
-                liveCount += worker.getLive() ? 1 : 0;
+            int replicaCount = index.countPlacedReplicas(unit, placement);
+            unavailableCount += replicaCount == 0 ? 1 : 0;
+            underReplicatedCount += replicaCount > 0 && replicaCount < placement.getReplicationFactor() ? 1 : 0;
+            if (replicaCount < placement.getReplicaCount()) {
+                report.addDegradedUnits(DegradedUnit.newBuilder().setUnit(unit).setReplicaCount(replicaCount));
             }
-            unavailableCount += liveCount == 0 ? 1 : 0;
-            underReplicatedCount += liveCount > 0 && liveCount < placement.getReplicationFactor() ? 1 : 0;
         }
-        return ReleaseReplication.newBuilder()
-                .setName(release.getName())
+        return report.setName(release.getName())
                 .setUnitCount(unitBytes.length)
+                .setChunkCount(catalogFiles.loadManifest(release).getChunkCount())
                 .setReplicationFactor(placement.getReplicationFactor())
                 .setUnderReplicatedUnitCount(underReplicatedCount)
                 .setUnavailableUnitCount(unavailableCount)
                 .setMoving(release.hasTargetPlacement())
+                .setMovingBytes(moves.streamMovingUnits()
+                        .mapToLong(unit ->
+                                unitBytes[unit] * moves.listReceivers(unit).size())
+                        .sum())
                 .build();
+    }
+
+    private void addWorkerCounts(
+            ReleaseRecord release, ReplicaMonitor.PollResult poll, Map<String, WorkerReplication.Builder> workers) {
+        Placement placement = catalogFiles.loadPlacement(release.getPlacement());
+        long[] unitBytes = catalogFiles.loadUnitBytes(release);
+        ReplicaIndex index = poll.getIndex(release);
+        List<WorkerReplication.Builder> placedWorkers = placement.getWorkerIds().stream()
+                .map(id -> getWorker(workers, id))
+                .toList();
+        for (int unit = 0; unit < unitBytes.length; unit++) {
+            for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
+                WorkerReplication.Builder worker = placedWorkers.get(placement.getWorkerIndex(unit, rank));
+                worker.setUnitCount(worker.getUnitCount() + 1)
+                        .setStoredBytes(worker.getStoredBytes() + unitBytes[unit])
+                        .setMissingUnitCount(
+                                worker.getMissingUnitCount() + (index.hasReplica(unit, worker.getId()) ? 0 : 1));
+            }
+        }
+        poll.selectReplicas(release).forEach((workerId, replicas) -> {
+            int requiredCount = (int) replicas.getSurplusUnitsList().stream()
+                    .filter(unit -> index.countPlacedReplicas(unit, placement) < placement.getReplicaCount())
+                    .count();
+            WorkerReplication.Builder worker = getWorker(workers, workerId);
+            worker.setRequiredSurplusCount(worker.getRequiredSurplusCount() + requiredCount)
+                    .setLacksReplicatedTables(worker.getLacksReplicatedTables() || replicas.getLacksReplicatedTables());
+        });
     }
 }

@@ -2,7 +2,6 @@ package org.skyshard.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -18,19 +17,15 @@ import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.membership.NodeInfo;
 
 class PlacementTest {
-    private static List<NodeInfo> createWorkers(int workerCount, int workersPerDomain) {
+    static List<NodeInfo> createWorkers(int workerCount, int workersPerDomain) {
         return IntStream.range(0, workerCount)
                 .mapToObj(index -> new NodeInfo(
                         "worker-" + index, NodeRole.WORKER, 0, "", 0, "host-" + index / workersPerDomain, 1, 0, ""))
                 .toList();
     }
 
-    private static long[] createUnitBytes(int unitCount, long seed) {
+    static long[] createUnitBytes(int unitCount, long seed) {
         return new Random(seed).longs(unitCount, 1_000_000, 4_000_000).toArray();
-    }
-
-    private static Set<String> collectIds(List<NodeInfo> workers) {
-        return workers.stream().map(NodeInfo::id).collect(Collectors.toSet());
     }
 
     private static Map<String, Long> sumStoredBytes(Placement placement, long[] unitBytes) {
@@ -75,7 +70,7 @@ class PlacementTest {
                 .sum();
     }
 
-    private static void assertDistinctDomains(Placement placement, List<NodeInfo> workers) {
+    static void assertDistinctDomains(Placement placement, List<NodeInfo> workers) {
         Map<String, String> domains = workers.stream().collect(Collectors.toMap(NodeInfo::id, NodeInfo::failureDomain));
         assertThat(IntStream.range(0, placement.getUnitCount())
                         .filter(unit -> placement.getReplicas(unit).stream()
@@ -108,64 +103,28 @@ class PlacementTest {
     void movesOnlyTheShareOfAnAddedOrLostWorker() {
         List<NodeInfo> workers = createWorkers(301, 3);
         long[] unitBytes = createUnitBytes(60_000, 2);
-        Placement initial = PlacementPlanner.createPlacement(unitBytes, workers.subList(0, 300), 3);
-        assertThat(PlacementRebalancer.planPlacement(
-                        initial, unitBytes, workers.subList(0, 300), collectIds(workers), Set.of()))
-                .isEmpty();
+        SimulatedReplicas growing = new SimulatedReplicas(unitBytes, workers.subList(0, 300), 3);
+        Placement initial = growing.moves.current();
+        growing.finishAllMoves();
+        assertThat(growing.moves.current()).isSameAs(initial);
 
-        Placement grown = PlacementRebalancer.planPlacement(initial, unitBytes, workers, collectIds(workers), Set.of())
-                .orElseThrow();
+        growing.addWorker(workers.getLast());
+        growing.finishAllMoves();
+        Placement grown = growing.moves.current();
         assertDistinctDomains(grown, workers);
         assertThat(countMovedReplicas(initial, grown)).isEqualTo(grown.findUnits("worker-300").length);
         assertThat(sumStoredBytes(grown, unitBytes).get("worker-300"))
                 .isCloseTo(LongStream.of(unitBytes).sum() * 3 / 301, Percentage.withPercentage(3));
         assertThat(computeImbalance(sumScanBytes(grown, unitBytes, ""))).isLessThan(1.05);
 
-        List<NodeInfo> survivors = workers.subList(1, 300);
-        Placement repaired = PlacementRebalancer.planPlacement(
-                        initial, unitBytes, survivors, collectIds(survivors), Set.of("worker-0"))
-                .orElseThrow();
+        SimulatedReplicas shrinking = new SimulatedReplicas(unitBytes, workers.subList(0, 300), 3);
+        shrinking.downIds.add("worker-0");
+        shrinking.finishAllMoves();
+        Placement repaired = shrinking.moves.current();
         assertDistinctDomains(repaired, workers);
         assertThat(repaired.getWorkerIds()).doesNotContain("worker-0");
         assertThat(countMovedReplicas(initial, repaired)).isEqualTo(initial.findUnits("worker-0").length);
         assertThat(computeImbalance(sumStoredBytes(repaired, unitBytes))).isLessThan(1.05);
         assertThat(countCopysets(repaired)).isLessThan(countCopysets(initial) + 60);
-    }
-
-    @Test
-    void keepsInvariantsAndConvergesUnderRandomChanges() {
-        for (int seed = 0; seed < 300; seed++) {
-            Random random = new Random(seed);
-            List<NodeInfo> workers = createWorkers(1 + random.nextInt(12), 1 + random.nextInt(3));
-            long[] unitBytes = random.longs(1 + random.nextInt(80), 0, 1 + random.nextInt(1000))
-                    .toArray();
-            int replicationFactor = 1 + random.nextInt(4);
-            Placement placement = PlacementPlanner.createPlacement(
-                    unitBytes, workers.subList(0, 1 + random.nextInt(workers.size())), replicationFactor);
-            List<NodeInfo> live =
-                    workers.stream().filter(_ -> random.nextInt(4) > 0).toList();
-            Set<String> lostIds = Sets.difference(collectIds(workers), collectIds(live));
-            for (int round = 0; ; round++) {
-                assertDistinctDomains(placement, workers);
-                Placement target = PlacementRebalancer.planPlacement(
-                                placement, unitBytes, live, collectIds(live), lostIds)
-                        .orElse(null);
-                if (target == null) {
-                    break;
-                }
-                assertThat(round).as("seed %d", seed).isLessThan(3);
-                assertThat(target.getReplicaCount()).isBetween(placement.getReplicaCount(), replicationFactor);
-                for (int unit = 0; unit < unitBytes.length; unit++) {
-                    if (lostIds.containsAll(placement.getReplicas(unit))) {
-                        assertThat(target.getReplicas(unit))
-                                .containsExactlyInAnyOrderElementsOf(placement.getReplicas(unit));
-                    }
-                }
-                Placement merged = PlacementRebalancer.mergePlacements(placement, target, Set.of(0));
-                assertDistinctDomains(merged, workers);
-                assertThat(merged.getReplicas(0)).isEqualTo(placement.getReplicas(0));
-                placement = target;
-            }
-        }
     }
 }

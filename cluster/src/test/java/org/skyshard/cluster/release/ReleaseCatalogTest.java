@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,18 +30,13 @@ import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
-import org.skyshard.cluster.placement.PlacementPlanner;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ManifestEntry;
 import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.TableEntry;
 
 class ReleaseCatalogTest {
     private static final int UNIT_COUNT = 24;
+    private static final int FILE_BYTES = 2500;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private InProcessCluster cluster;
@@ -75,42 +68,12 @@ class ReleaseCatalogTest {
         cluster.close();
     }
 
-    private FileEntry writeFile(String workerId, String directory, String name) {
-        FileInfo file = cluster.getNode(workerId)
-                .getFileStore()
-                .writeFile(directory + "/" + name, (directory + name).repeat(50).getBytes(StandardCharsets.UTF_8));
-        return FileEntry.newBuilder()
-                .setName(name)
-                .setSize(file.sizeBytes())
-                .setChecksum(file.checksum())
-                .build();
+    private void writeFile(String workerId, String directory, String name) {
+        TestReleases.writeFile(cluster.getNode(workerId).getFileStore(), directory, name, FILE_BYTES);
     }
 
-    /** Writes each file on one worker only, and stages the release. */
     private ReleaseManifest loadRelease(String name) {
-        String directory = catalog.beginLoad(name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0]))
-                .directory();
-        Placement placement = PlacementPlanner.createPlacement(new long[UNIT_COUNT], catalog.getPlacementWorkers(), 3);
-        ManifestEntry.Builder entry = ManifestEntry.newBuilder()
-                .setFormatVersion(ReleaseManifest.FORMAT_VERSION)
-                .setName(name)
-                .setDirectory(directory)
-                .addTables(TableEntry.newBuilder()
-                        .setName("visit")
-                        .setKind("REPLICATED")
-                        .setReplicatedFile(writeFile("worker-1", directory, "visit")));
-        for (int unit = 0; unit < UNIT_COUNT; unit++) {
-            FileEntry file = writeFile(placement.getReplicas(unit).getFirst(), directory, "chunk-" + (100 + unit));
-            entry.addChunks(ChunkEntry.newBuilder()
-                    .setId(unit)
-                    .addTables(ChunkTableEntry.newBuilder().setRows(file))
-                    .build()
-                    .toByteString());
-        }
-        writeFile("worker-1", directory, "temporary");
-        ReleaseManifest manifest = ReleaseManifest.parse(entry.build().toByteArray());
-        catalog.stageRelease(manifest, placement);
-        return manifest;
+        return TestReleases.loadRelease(cluster, name, UNIT_COUNT, 3, FILE_BYTES);
     }
 
     private Placement getPlacement(ReleaseManifest manifest) {
@@ -319,7 +282,8 @@ class ReleaseCatalogTest {
         await().atMost(TIMEOUT)
                 .untilAsserted(() ->
                         assertThat(getPlacement(manifest).findUnits("worker-0")).containsExactly(lostUnit));
-        await().atMost(TIMEOUT).until(() -> store.readCatalog().getByName("dr1").hasTargetPlacement());
+        await().atMost(TIMEOUT)
+                .until(() -> !store.readCatalog().getByName("dr1").hasTargetPlacement());
         int version = store.readCatalog().version();
         await().during(Duration.ofSeconds(4)).until(() -> store.readCatalog().version() == version);
     }

@@ -31,6 +31,7 @@ import org.skyshard.cluster.Ports;
 import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
@@ -182,6 +183,9 @@ public final class MetadataLoad implements Callable<Integer> {
         ReleaseManifest manifest = SyntheticRelease.publishRelease(observer.getReleaseCatalog(), chunkCount);
         System.out.println("published " + manifest.getChunkCount() + " chunks with a manifest of "
                 + manifest.toBytes().length + " bytes in " + stopwatch);
+        try (PinnedRelease release = observer.getReleaseCatalog().pinReleaseByHash(manifest.getHash())) {
+            fleet.storeRelease(release);
+        }
         stopwatch.reset().start();
         long byteCount = new RetainedJobs(
                         observer.getMetadataStore(),

@@ -1,5 +1,6 @@
 package org.skyshard.testing.scale;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -20,10 +21,14 @@ import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
-import org.skyshard.cluster.proto.MissingUnits;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.proto.VerifiedReplicas;
 import org.skyshard.cluster.proto.VerifyReplicasResponse;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.exchange.protocol.ChunkRowsList;
@@ -51,6 +56,7 @@ final class WorkerFleet implements AutoCloseable {
     private final SimulatedFiles files = new SimulatedFiles(counters);
     private final Map<String, Dispatch> dispatches = new ConcurrentHashMap<>();
     private final Map<ByteString, SyntheticOutput> scanOutputs = new ConcurrentHashMap<>();
+    private final Map<String, VerifiedReplicas> replicasByWorker = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             4, Thread.ofPlatform().daemon().name("tick-", 0).factory());
     /** Kept across restarts: one JVM needs most of a minute to replace 1,000 sessions under load. */
@@ -91,7 +97,7 @@ final class WorkerFleet implements AutoCloseable {
         long tickMillis = SimulatedTasks.TICK_INTERVAL.toMillis();
         long firstTickMillis = random.nextLong(tickMillis);
         SimulatedTasks tasks = new SimulatedTasks(this, node, random.nextDouble(0.95, 1.05));
-        List.of(tasks, files, new SimulatedChunks(tasks), new SimulatedReplicas())
+        List.of(tasks, files, new SimulatedChunks(tasks), new SimulatedReplicas(id))
                 .forEach(server::addService);
         ZooKeeperStore metadata = sessions.get(index);
         Concurrency.waitUntil(metadata::isConnected, Duration.ofMinutes(1));
@@ -111,6 +117,19 @@ final class WorkerFleet implements AutoCloseable {
             return worker;
         });
         workers = List.of();
+    }
+
+    /** Makes the workers report the release's present replicas as verified. They never copy one. */
+    void storeRelease(PinnedRelease release) {
+        Placement placement = release.getPlacement();
+        placement
+                .getWorkerIds()
+                .forEach(id -> replicasByWorker.put(
+                        id,
+                        VerifiedReplicas.newBuilder()
+                                .setManifestHash(release.getManifest().getHash())
+                                .addAllAssignedUnits(Ints.asList(placement.findUnits(id)))
+                                .build()));
     }
 
     Counters getCounters() {
@@ -180,15 +199,26 @@ final class WorkerFleet implements AutoCloseable {
     }
 
     /** Reports every replica as present and intact. */
-    private static final class SimulatedReplicas extends ReplicaServiceGrpc.ReplicaServiceImplBase {
+    private final class SimulatedReplicas extends ReplicaServiceGrpc.ReplicaServiceImplBase {
+        private final String workerId;
+
+        SimulatedReplicas(String workerId) {
+            this.workerId = workerId;
+        }
+
         @Override
         public void verifyReplicas(ReleaseRecord release, StreamObserver<VerifyReplicasResponse> observer) {
             RpcErrors.sendResponse(observer, VerifyReplicasResponse::getDefaultInstance);
         }
 
         @Override
-        public void getMissingUnits(ReleaseRecord release, StreamObserver<MissingUnits> observer) {
-            RpcErrors.sendResponse(observer, MissingUnits::getDefaultInstance);
+        public void getReplicaStatus(ReplicaStatusRequest request, StreamObserver<ReplicaStatus> observer) {
+            VerifiedReplicas replicas = replicasByWorker.getOrDefault(workerId, VerifiedReplicas.getDefaultInstance());
+            ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setFingerprint(replicas.hashCode());
+            if (request.getKnownFingerprint() != status.getFingerprint()) {
+                status.addReleases(replicas);
+            }
+            RpcErrors.sendResponse(observer, status::build);
         }
     }
 }

@@ -1,0 +1,157 @@
+package org.skyshard.cli.cluster;
+
+import com.google.common.base.Joiner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.proto.DegradedUnit;
+import org.skyshard.cluster.proto.ReleaseReplication;
+import org.skyshard.cluster.proto.ReplicationReport;
+import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skyshard cluster health}. */
+@Command(
+        name = "health",
+        description =
+                "Report the verified replicas by release and worker. Fails if a replica is missing, damaged or on a worker that is down.")
+final class HealthCommand implements Callable<Integer> {
+    private static final int MAXIMUM_LISTED_UNITS = 100;
+
+    @Mixin
+    private ClusterAddress address = new ClusterAddress();
+
+    @Option(
+            names = "--all-chunks",
+            description = "List every affected chunk, instead of the first " + MAXIMUM_LISTED_UNITS + " of each line.")
+    private boolean listsAllChunks;
+
+    @Override
+    public Integer call() throws IOException {
+        ReplicationReport report;
+        try (ClusterAdministration administration = address.openAdministration()) {
+            report = administration.fetchReplicationReport();
+        }
+        printReleases(report);
+        printWorkers(report);
+        report.getReleasesList().forEach(this::printDegradedUnits);
+        List<String> problems = listProblems(report);
+        if (!problems.isEmpty()) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+        }
+        return 0;
+    }
+
+    private static void printReleases(ReplicationReport report) {
+        String format = "%-24s %8s %12s %17s %12s %7s %16s%n";
+        System.out.printf(
+                format,
+                "RELEASE",
+                "UNITS",
+                "REPLICATION",
+                "UNDER-REPLICATED",
+                "UNAVAILABLE",
+                "MOVING",
+                "BYTES-TO-MOVE");
+        for (ReleaseReplication release : report.getReleasesList()) {
+            System.out.printf(
+                    format,
+                    release.getName(),
+                    release.getUnitCount(),
+                    release.getReplicationFactor(),
+                    release.getUnderReplicatedUnitCount(),
+                    release.getUnavailableUnitCount(),
+                    release.getMoving() ? "yes" : "no",
+                    release.getMovingBytes());
+        }
+    }
+
+    private static void printWorkers(ReplicationReport report) {
+        String format = "%-24s %-14s %8s %16s %8s%n";
+        System.out.println();
+        System.out.printf(format, "WORKER", "STATE", "UNITS", "BYTES", "MISSING");
+        for (WorkerReplication worker : report.getWorkersList()) {
+            String state = worker.getUnresponsive() ? "unresponsive" : worker.getLive() ? "up" : "down";
+            System.out.printf(
+                    format,
+                    worker.getId(),
+                    state + (worker.getDraining() ? ",draining" : ""),
+                    worker.getUnitCount(),
+                    worker.getStoredBytes(),
+                    worker.getMissingUnitCount());
+        }
+    }
+
+    private void printDegradedUnits(ReleaseReplication release) {
+        Map<Integer, List<Integer>> unitsByReplicaCount = release.getDegradedUnitsList().stream()
+                .collect(Collectors.groupingBy(
+                        DegradedUnit::getReplicaCount,
+                        TreeMap::new,
+                        Collectors.mapping(DegradedUnit::getUnit, Collectors.toList())));
+        if (!unitsByReplicaCount.isEmpty()) {
+            System.out.println();
+        }
+        unitsByReplicaCount.forEach((replicaCount, units) -> {
+            String condition = " of " + release.getName() + " with " + replicaCount
+                    + (replicaCount == 1 ? " verified replica" : " verified replicas");
+            printUnits(
+                    "Chunks" + condition,
+                    units.stream()
+                            .filter(unit -> unit < release.getChunkCount())
+                            .toList());
+            printUnits(
+                    "Index chunks" + condition,
+                    units.stream()
+                            .filter(unit -> unit >= release.getChunkCount())
+                            .toList());
+        });
+    }
+
+    private void printUnits(String label, List<Integer> units) {
+        if (!units.isEmpty()) {
+            int listedCount = listsAllChunks ? units.size() : Math.min(units.size(), MAXIMUM_LISTED_UNITS);
+            System.out.println(label + ": " + Joiner.on(", ").join(units.subList(0, listedCount))
+                    + (listedCount < units.size() ? " and " + (units.size() - listedCount) + " more" : ""));
+        }
+    }
+
+    private static List<String> listProblems(ReplicationReport report) {
+        List<String> problems = new ArrayList<>();
+        joinWorkerIds(report, worker -> !worker.getLive() && worker.getUnitCount() > 0)
+                .ifPresent(ids -> problems.add("workers with replicas are down: " + ids));
+        joinWorkerIds(report, worker -> worker.getUnresponsive() && worker.getUnitCount() > 0)
+                .ifPresent(ids -> problems.add("workers with replicas do not answer: " + ids));
+        joinWorkerIds(
+                        report,
+                        worker -> worker.getLive() && !worker.getUnresponsive() && worker.getMissingUnitCount() > 0)
+                .ifPresent(ids -> problems.add("workers have missing or damaged replicas: " + ids));
+        joinWorkerIds(report, WorkerReplication::getLacksReplicatedTables)
+                .ifPresent(ids -> problems.add("workers lack a replicated table: " + ids));
+        for (ReleaseReplication release : report.getReleasesList()) {
+            if (release.getUnavailableUnitCount() > 0) {
+                problems.add("release " + release.getName() + " has " + release.getUnavailableUnitCount()
+                        + " unavailable chunks");
+            }
+        }
+        return problems;
+    }
+
+    private static Optional<String> joinWorkerIds(ReplicationReport report, Predicate<WorkerReplication> filter) {
+        List<String> workerIds = report.getWorkersList().stream()
+                .filter(filter)
+                .map(WorkerReplication::getId)
+                .toList();
+        return workerIds.isEmpty() ? Optional.empty() : Optional.of(String.join(", ", workerIds));
+    }
+}

@@ -1,0 +1,72 @@
+package org.skyshard.cluster.placement;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.cluster.proto.VerifiedReplicas;
+
+/** The workers that have reported a verified replica of each unit of one release. Immutable. */
+public final class ReplicaIndex {
+    /** The entries of unit u in {@link #holderIds} are those from {@code offsets[u]} to {@code offsets[u + 1]}. */
+    private final int[] offsets;
+
+    private final String[] holderIds;
+    private final BitSet surplusEntries = new BitSet();
+
+    public ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker) {
+        offsets = new int[unitCount + 1];
+        for (VerifiedReplicas replicas : replicasByWorker.values()) {
+            replicas.getAssignedUnitsList().forEach(unit -> offsets[unit]++);
+            replicas.getSurplusUnitsList().forEach(unit -> offsets[unit]++);
+        }
+        Arrays.parallelPrefix(offsets, Integer::sum);
+        holderIds = new String[offsets[unitCount]];
+        replicasByWorker.forEach((workerId, replicas) -> {
+            for (int unit : replicas.getAssignedUnitsList()) {
+                holderIds[--offsets[unit]] = workerId;
+            }
+            for (int unit : replicas.getSurplusUnitsList()) {
+                holderIds[--offsets[unit]] = workerId;
+                surplusEntries.set(offsets[unit]);
+            }
+        });
+    }
+
+    /** Returns the workers that the unit can be copied from, including those to which it is no longer assigned. */
+    public List<String> listHolders(int unit) {
+        return List.of(Arrays.copyOfRange(holderIds, offsets[unit], offsets[unit + 1]));
+    }
+
+    public int countHolders(int unit) {
+        return offsets[unit + 1] - offsets[unit];
+    }
+
+    public boolean hasReplica(int unit, String workerId) {
+        return findEntry(unit, workerId) >= 0;
+    }
+
+    /** Returns whether the worker has a replica and knows that it is assigned, so that it will not delete it. */
+    public boolean hasAssignedReplica(int unit, String workerId) {
+        int entry = findEntry(unit, workerId);
+        return entry >= 0 && !surplusEntries.get(entry);
+    }
+
+    /** Counts the unit's verified replicas that queries can use, which are those in {@code placement}. */
+    public int countPlacedReplicas(int unit, Placement placement) {
+        int replicaCount = 0;
+        for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
+            replicaCount += hasReplica(unit, placement.getWorkerId(unit, rank)) ? 1 : 0;
+        }
+        return replicaCount;
+    }
+
+    private int findEntry(int unit, String workerId) {
+        for (int entry = offsets[unit]; entry < offsets[unit + 1]; entry++) {
+            if (holderIds[entry].equals(workerId)) {
+                return entry;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,100 @@
+package org.skyshard.cluster.release;
+
+import com.google.common.collect.Maps;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.CopyPrioritizer;
+import org.skyshard.cluster.placement.ReplicaIndex;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.proto.VerifiedReplicas;
+
+/** Polls the workers for their verified replicas. An unchanged list is not sent or indexed again. Thread-safe. */
+final class ReplicaMonitor {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The answers of one poll. A worker that did not answer has no verified replica. */
+    record PollResult(Map<NodeInfo, ReplicaStatus> statuses, Map<String, ReplicaIndex> indexesByHash) {
+        ReplicaIndex getIndex(ReleaseRecord release) {
+            return indexesByHash.computeIfAbsent(
+                    release.getManifestHash(), _ -> new ReplicaIndex(release.getUnitCount(), selectReplicas(release)));
+        }
+
+        /** Returns the replicas of the release by worker ID, without the workers that have not loaded it. */
+        Map<String, VerifiedReplicas> selectReplicas(ReleaseRecord release) {
+            Map<String, VerifiedReplicas> replicasByWorker = new TreeMap<>();
+            statuses.forEach((worker, status) -> status.getReleasesList().stream()
+                    .filter(replicas -> replicas.getManifestHash().equals(release.getManifestHash()))
+                    .forEach(replicas -> replicasByWorker.put(worker.id(), replicas)));
+            return replicasByWorker;
+        }
+    }
+
+    private final ReleaseServices services;
+    private volatile PollResult lastResult = new PollResult(Map.of(), new ConcurrentHashMap<>());
+
+    ReplicaMonitor(ReleaseServices services) {
+        this.services = services;
+    }
+
+    /** Returns what the workers know; with a {@code prioritizer}, it also sends them the priorities of their copies. */
+    PollResult pollWorkers(@Nullable CopyPrioritizer prioritizer) {
+        return sendRequests(
+                POLL_TIMEOUT,
+                worker -> prioritizer == null
+                        ? ReplicaStatusRequest.newBuilder()
+                        : ReplicaStatusRequest.newBuilder().setCopyHints(prioritizer.createHints(worker.id())));
+    }
+
+    /** Makes each worker compare its disk with the catalog before it answers. */
+    PollResult refreshWorkers() {
+        return sendRequests(
+                REFRESH_TIMEOUT, _ -> ReplicaStatusRequest.newBuilder().setRefresh(true));
+    }
+
+    private PollResult sendRequests(Duration timeout, Function<NodeInfo, ReplicaStatusRequest.Builder> requests) {
+        PollResult previous = lastResult;
+        Map<NodeInfo, ReplicaStatus> statuses = Concurrency.mapInParallel(
+                        services.membership().getWorkers(),
+                        worker -> fetchStatus(worker, requests.apply(worker), timeout, previous)
+                                .map(status -> Map.entry(worker, status)))
+                .stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        boolean unchanged = Maps.transformValues(statuses, ReplicaStatus::getFingerprint)
+                .equals(Maps.transformValues(previous.statuses(), ReplicaStatus::getFingerprint));
+        PollResult result = new PollResult(statuses, unchanged ? previous.indexesByHash() : new ConcurrentHashMap<>());
+        lastResult = result;
+        return result;
+    }
+
+    private Optional<ReplicaStatus> fetchStatus(
+            NodeInfo worker, ReplicaStatusRequest.Builder request, Duration timeout, PollResult previous) {
+        ReplicaStatus known = previous.statuses().getOrDefault(worker, ReplicaStatus.getDefaultInstance());
+        try {
+            ReplicaStatus status = services.createReplicaStub(worker)
+                    .withDeadlineAfter(timeout)
+                    .getReplicaStatus(
+                            request.setKnownFingerprint(known.getFingerprint()).build());
+            return Optional.of(
+                    status.getFingerprint() == known.getFingerprint()
+                            ? status.toBuilder()
+                                    .addAllReleases(known.getReleasesList())
+                                    .build()
+                            : status);
+        } catch (StatusRuntimeException _) {
+            return Optional.empty();
+        }
+    }
+}

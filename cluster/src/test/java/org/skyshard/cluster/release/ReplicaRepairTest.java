@@ -1,0 +1,176 @@
+package org.skyshard.cluster.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.DegradedUnit;
+import org.skyshard.cluster.proto.ReleaseReplication;
+import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.storage.ReleaseManifest;
+
+class ReplicaRepairTest {
+    private static final int UNIT_COUNT = 48;
+    private static final int FILE_BYTES = 20_000;
+
+    /** One file takes longer than any test, and yet the copy does not stall. */
+    private static final Map<String, String> SLOW_COPIES = Map.of("repair.bytes_per_second", "50");
+
+    @TempDir
+    Path directory;
+
+    private InProcessCluster cluster;
+    private ClusterAdministration administration;
+    private ReleaseManifest manifest;
+
+    private void startCluster(int workerCount, int replicationFactor, Map<String, String> settings) throws IOException {
+        cluster = new InProcessCluster(directory, settings);
+        cluster.startNode("coordinator-0");
+        cluster.startWorkers(workerCount);
+        administration = new ClusterAdministration(cluster.getMetadataAddresses(), null);
+        manifest = TestReleases.loadRelease(cluster, "dr1", UNIT_COUNT, replicationFactor, FILE_BYTES);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        administration.close();
+        cluster.close();
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(Duration.ofSeconds(60)).until(condition);
+    }
+
+    private Placement getPlacement() {
+        try (PinnedRelease pin =
+                cluster.getNode("coordinator-0").getReleaseCatalog().pinReleaseByHash(manifest.getHash())) {
+            return pin.getPlacement();
+        }
+    }
+
+    private ReleaseReplication fetchRelease() {
+        return administration.fetchReplicationReport().getReleases(0);
+    }
+
+    private WorkerReplication fetchWorker(String workerId) {
+        return administration.fetchReplicationReport().getWorkersList().stream()
+                .filter(worker -> worker.getId().equals(workerId))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private String getFileName(int unit) {
+        return manifest.getUnitFiles(unit).getFirst().name();
+    }
+
+    private boolean hasFile(String workerId, int unit) {
+        return Files.exists(directory.resolve(workerId, "files", getFileName(unit)));
+    }
+
+    @Test
+    void reportCountsOnlyVerifiedReplicas() throws IOException {
+        startCluster(3, 2, Map.of());
+        Placement placement = getPlacement();
+        waitUntil(() -> fetchRelease().getDegradedUnitsCount() == 0);
+
+        cluster.wipeNode("worker-0");
+        // Without a live source, the worker registers at once.
+        cluster.stopNode("worker-1");
+        cluster.stopNode("worker-2");
+        cluster.startNode("worker-0", SLOW_COPIES);
+        cluster.startNode("worker-1");
+        cluster.startNode("worker-2");
+        int[] wipedUnits = placement.findUnits("worker-0");
+        assertThat(fetchWorker("worker-0").getMissingUnitCount()).isEqualTo(wipedUnits.length);
+        assertThat(fetchRelease().getUnderReplicatedUnitCount()).isEqualTo(wipedUnits.length);
+
+        cluster.stopNode("worker-1");
+        int deletedUnit = placement.findUnits("worker-2")[0];
+        cluster.getNode("worker-2").getFileStore().deleteByPrefix(getFileName(deletedUnit));
+        assertThat(fetchRelease().getDegradedUnitsList())
+                .filteredOn(unit -> unit.getReplicaCount() == 0)
+                .extracting(DegradedUnit::getUnit)
+                .isEqualTo(IntStream.range(0, UNIT_COUNT)
+                        .filter(unit -> unit == deletedUnit || !placement.isAssigned(unit, "worker-2"))
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void repairsLostWorkerDuringSlowMoveAndCancelsOnReturn() throws IOException {
+        startCluster(4, 2, Map.of("repair.delay", "1s"));
+        cluster.startNode("worker-4", SLOW_COPIES);
+        waitUntil(() -> fetchRelease().getMoving());
+        int lostCount = getPlacement().findUnits("worker-0").length;
+        cluster.stopNode("worker-0");
+        // The moves to the three fast workers are committed while those to the slow one continue.
+        waitUntil(() -> getPlacement().findUnits("worker-0").length <= lostCount / 2);
+
+        administration.setDraining("worker-4", true);
+        cluster.startNode("worker-0", SLOW_COPIES);
+        waitUntil(() -> !fetchRelease().getMoving() && getPlacement().findUnits("worker-0").length >= lostCount - 1);
+        assertThat(fetchRelease().getDegradedUnitsList()).isEmpty();
+        waitUntil(() -> {
+            try (Stream<Path> partialCopies = Files.list(directory.resolve("worker-4/tmp"))) {
+                return partialCopies.findAny().isEmpty();
+            }
+        });
+    }
+
+    @Test
+    void copiesUnitsWithFewestReplicasFirst() throws IOException {
+        startCluster(4, 3, Map.of());
+        Placement placement = getPlacement();
+        cluster.stopNode("worker-0");
+        cluster.wipeNode("worker-2");
+        CompletableFuture<?> start = CompletableFuture.runAsync(() ->
+                cluster.startNode("worker-2", Map.of("repair.bytes_per_second", Integer.toString(8 * FILE_BYTES))));
+        Map<Boolean, List<Integer>> unitsByUrgency = Arrays.stream(placement.findUnits("worker-2"))
+                .boxed()
+                .collect(Collectors.partitioningBy(unit -> placement.isAssigned(unit, "worker-0")));
+        waitUntil(() -> unitsByUrgency.get(true).stream().allMatch(unit -> hasFile("worker-2", unit)));
+        assertThat(unitsByUrgency.get(false).stream().filter(unit -> hasFile("worker-2", unit)))
+                .hasSizeLessThan(unitsByUrgency.get(false).size() / 2);
+        start.join();
+    }
+
+    @Test
+    void keepsMovedReplicaUntilAssignedReplicasPassTheirChecksums() throws IOException {
+        startCluster(3, 2, Map.of());
+        int unit = getPlacement().findUnits("worker-0")[0];
+        administration.setDraining("worker-0", true);
+        waitUntil(() -> fetchWorker("worker-0").getUnitCount() == 0);
+        assertThat(fetchWorker("worker-0").getRequiredSurplusCount()).isZero();
+        cluster.stopNode("worker-2");
+        assertThat(fetchWorker("worker-0").getRequiredSurplusCount()).isPositive();
+        cluster.startNode("worker-2");
+
+        cluster.stopNode("worker-0");
+        cluster.corruptFile("worker-1", getFileName(unit));
+        cluster.corruptFile("worker-2", getFileName(unit));
+        cluster.startNode("worker-0", Map.of("repair.deletion_delay", "0s"));
+        waitUntil(() -> !hasFile("worker-0", unit));
+        for (String workerId : List.of("worker-1", "worker-2")) {
+            assertThat(cluster.getNode(workerId).getFileStore().computeFileInfo(getFileName(unit)))
+                    .isEqualTo(CatalogFiles.describeFile(
+                            manifest.getUnitFiles(unit).getFirst()));
+        }
+    }
+}

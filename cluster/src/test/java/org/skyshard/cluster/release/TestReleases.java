@@ -1,0 +1,64 @@
+package org.skyshard.cluster.release;
+
+import java.util.Random;
+import java.util.UUID;
+import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.PlacementPlanner;
+import org.skyshard.storage.ChunkEntry;
+import org.skyshard.storage.ChunkTableEntry;
+import org.skyshard.storage.FileEntry;
+import org.skyshard.storage.ManifestEntry;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.TableEntry;
+
+/** Stages releases of small files on an {@link InProcessCluster} that has coordinator-0 and worker-1. */
+final class TestReleases {
+    private TestReleases() {}
+
+    static FileEntry writeFile(FileStore store, String directory, String name, int fileBytes) {
+        byte[] data = new byte[fileBytes];
+        new Random((directory + name).hashCode()).nextBytes(data);
+        FileInfo file = store.writeFile(directory + "/" + name, data);
+        return FileEntry.newBuilder()
+                .setName(name)
+                .setSize(file.sizeBytes())
+                .setChecksum(file.checksum())
+                .build();
+    }
+
+    /** Writes each file on one worker only, and stages the release. */
+    static ReleaseManifest loadRelease(
+            InProcessCluster cluster, String name, int unitCount, int replicationFactor, int fileBytes) {
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        String directory = catalog.beginLoad(name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0]))
+                .directory();
+        Placement placement =
+                PlacementPlanner.createPlacement(new long[unitCount], catalog.getPlacementWorkers(), replicationFactor);
+        FileStore tableStore = cluster.getNode("worker-1").getFileStore();
+        ManifestEntry.Builder entry = ManifestEntry.newBuilder()
+                .setFormatVersion(ReleaseManifest.FORMAT_VERSION)
+                .setName(name)
+                .setDirectory(directory)
+                .addTables(TableEntry.newBuilder()
+                        .setName("visit")
+                        .setKind("REPLICATED")
+                        .setReplicatedFile(writeFile(tableStore, directory, "visit", 2)));
+        for (int unit = 0; unit < unitCount; unit++) {
+            FileStore store =
+                    cluster.getNode(placement.getReplicas(unit).getFirst()).getFileStore();
+            entry.addChunks(ChunkEntry.newBuilder()
+                    .setId(unit)
+                    .addTables(ChunkTableEntry.newBuilder()
+                            .setRows(writeFile(store, directory, "chunk-" + (100 + unit), fileBytes)))
+                    .build()
+                    .toByteString());
+        }
+        writeFile(tableStore, directory, "temporary", 1);
+        ReleaseManifest manifest = ReleaseManifest.parse(entry.build().toByteArray());
+        catalog.stageRelease(manifest, placement);
+        return manifest;
+    }
+}
