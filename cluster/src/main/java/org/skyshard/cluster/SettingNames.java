@@ -30,6 +30,7 @@ public final class SettingNames {
             "query.duplicated_percent",
             "query.heartbeat_timeout",
             "query.hedge_delay",
+            "query.holder_timeout",
             "query.progress_timeout",
             "query.scan_memory",
             "query.unavailable_grace",

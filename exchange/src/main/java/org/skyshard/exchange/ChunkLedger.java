@@ -1,7 +1,9 @@
 package org.skyshard.exchange;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -16,7 +18,9 @@ public final class ChunkLedger<P> {
 
     private final RoaringBitmap plannedUnits;
     private final RoaringBitmap acceptedUnits = new RoaringBitmap();
-    private final List<Entry<P>> entries = new ArrayList<>();
+
+    /** By their least unit. */
+    private final Map<Integer, Entry<P>> entries = new LinkedHashMap<>();
 
     public ChunkLedger(RoaringBitmap plannedUnits) {
         this.plannedUnits = plannedUnits.clone();
@@ -28,14 +32,14 @@ public final class ChunkLedger<P> {
             return false;
         }
         acceptedUnits.or(units);
-        entries.add(new Entry<>(units.clone(), partial));
+        entries.put(units.first(), new Entry<>(units.clone(), partial));
         return true;
     }
 
     /** Removes the matching partials and returns their units, which are missing again. */
     public RoaringBitmap revoke(Predicate<P> isLost) {
         RoaringBitmap revokedUnits = new RoaringBitmap();
-        entries.removeIf(entry -> {
+        entries.values().removeIf(entry -> {
             boolean lost = isLost.test(entry.partial());
             if (lost) {
                 revokedUnits.or(entry.units());
@@ -44,6 +48,12 @@ public final class ChunkLedger<P> {
         });
         acceptedUnits.andNot(revokedUnits);
         return revokedUnits;
+    }
+
+    /** Removes the partial that was accepted with exactly these units. */
+    public void remove(RoaringBitmap units) {
+        acceptedUnits.andNot(
+                Objects.requireNonNull(entries.remove(units.first())).units());
     }
 
     public boolean isComplete() {
@@ -68,6 +78,6 @@ public final class ChunkLedger<P> {
 
     /** Returns the accepted partials in the order of their acceptance. */
     public List<P> getPartials() {
-        return entries.stream().map(Entry::partial).toList();
+        return entries.values().stream().map(Entry::partial).toList();
     }
 }

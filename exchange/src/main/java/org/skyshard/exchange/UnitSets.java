@@ -17,10 +17,13 @@ public final class UnitSets {
         return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
+    /** An absent field is the empty set. */
     public static RoaringBitmap decode(ByteString bytes) {
         RoaringBitmap units = new RoaringBitmap();
         try {
-            units.deserialize(bytes.asReadOnlyByteBuffer());
+            if (!bytes.isEmpty()) {
+                units.deserialize(bytes.asReadOnlyByteBuffer());
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

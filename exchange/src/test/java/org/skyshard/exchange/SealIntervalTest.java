@@ -4,24 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.SealInterval;
 
 class SealIntervalTest {
-    private static long computeSeconds(int taskCount, long ageSeconds) {
-        TaskRequest request =
-                TaskRequest.newBuilder().setStageTaskCount(taskCount).build();
-        return Duration.ofNanos(SealInterval.computeNanos(
-                        request, Duration.ofSeconds(ageSeconds).toNanos()))
-                .toSeconds();
+    /** Returns the interval after a tenth of a task's chunks. */
+    private static long computeMillis(int taskCount, long taskSeconds, long earlierSeconds, long stateBytes) {
+        SealInterval interval = new SealInterval(
+                TaskRequest.newBuilder()
+                        .setStageTaskCount(taskCount)
+                        .setElapsedNanos(Duration.ofSeconds(earlierSeconds).toNanos())
+                        .setUnits(UnitSets.encode(RoaringBitmap.bitmapOfRange(0, 100)))
+                        .build(),
+                true);
+        interval.recordPartial(10, stateBytes, Duration.ofSeconds(taskSeconds).toNanos() / 10);
+        return Duration.ofNanos(interval.getNanos()).toMillis();
     }
 
     @Test
-    void growsWithAgeAndTaskCountWithinBounds() {
-        assertThat(computeSeconds(1000, 1)).isEqualTo(2);
-        assertThat(computeSeconds(0, 400)).isEqualTo(20);
-        assertThat(computeSeconds(200, 400)).isEqualTo(20);
-        assertThat(computeSeconds(400, 400)).isEqualTo(40);
-        assertThat(computeSeconds(100_000, 400)).isEqualTo(100);
+    void followsExpectedDurationUpToFiveMinutes() {
+        assertThat(computeMillis(4, 5, 0, 0)).isEqualTo(2000);
+        assertThat(computeMillis(4, 20, 0, 0)).isEqualTo(500);
+        assertThat(computeMillis(4, 5, 95, 0)).isEqualTo(1500);
+        assertThat(computeMillis(1000, 8 * 3600, 0, 0)).isEqualTo(300_000);
+    }
+
+    @Test
+    void growsWithTaskCountAndStateSize() {
+        assertThat(computeMillis(1000, 100, 0, 0)).isEqualTo(15_000);
+        assertThat(computeMillis(4, 100, 0, 1_000_000)).isEqualTo(2000);
+        assertThat(computeMillis(4, 100, 0, 100_000_000)).isEqualTo(4000);
     }
 }

@@ -41,9 +41,26 @@ public final class Stages {
                 .toList();
     }
 
-    /** Returns true if the stage only filters and projects a table or VALUES, so that every run gives the same rows. */
+    /**
+     * Returns true if, given the same input rows in any order, every run of a unit gives the same rows, or aggregate states
+     * that merge to the same rows. A limit or a window can break ties differently.
+     */
     public static boolean isRepeatable(Stage stage) {
-        return streamNodes(stage.getRoot())
-                .allMatch(node -> node.hasScan() || node.hasValues() || node.hasFilter() || node.hasProject());
+        return !stage.hasRowLimit()
+                && streamNodes(stage.getRoot()).allMatch(node -> switch (node.getKindCase()) {
+                    case SCAN,
+                            STAGE_INPUT,
+                            VALUES,
+                            FILTER,
+                            PROJECT,
+                            AGGREGATE,
+                            JOIN,
+                            NEIGHBOR_JOIN,
+                            UNION_ALL,
+                            EXPAND,
+                            CELL_EXPAND -> true;
+                    case SORT -> !node.getSort().hasLimit() && node.getSort().getOffset() == 0;
+                    default -> false;
+                });
     }
 }

@@ -1,110 +1,204 @@
 package org.skyshard.coordinator.job;
 
-import com.google.protobuf.ByteString;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.plan.PlanCodec;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.QueryPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Saves a job's ledgers in the background. A checkpoint only saves time, so no failure here fails the job. */
+/** Saves a job's ledgers in the background during one epoch. A checkpoint only saves time, so no failed write fails the job. */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final Duration MINIMUM_INTERVAL = Duration.ofSeconds(1);
-    /** The interval grows with the execution's age, as the workers' sealing interval does. */
-    private static final int AGE_PER_INTERVAL = 50;
-    /** Each checkpoint holds all partials, so the interval also grows with its size. */
-    private static final long BYTES_PER_SECOND = 256 << 10;
+    private static final int FORMAT_VERSION = 2;
+    private static final String DIRECTORY = "checkpoints";
+    private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAXIMUM_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MINIMUM_ELAPSED_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int ELAPSED_PER_INTERVAL = 200;
 
-    private final JobFiles files;
+    /** Each write holds its permit this long, which limits a coordinator to ten checkpoints per second. */
+    private static final Duration MINIMUM_WRITE_DURATION = Duration.ofMillis(400);
+
+    static final int CONCURRENT_WRITE_COUNT = 4;
+
+    /** The plan and the ledgers from which a job continues. */
+    record SavedState(QueryPlan plan, ExecutionSnapshot snapshot) {}
+
+    private record PendingWrite(SavedState state, long ledgerVersion, long acceptedUnitCount) {}
+
+    private final JobContext context;
     private final JobLease lease;
-    private final ByteString plan;
-    private final long startNanos = System.nanoTime();
+    private final AtomicReference<@Nullable PendingWrite> pending = new AtomicReference<>();
+    private volatile CheckpointChain chain = CheckpointChain.EMPTY;
     private volatile boolean writing;
     private volatile long savedVersion;
-    private volatile long savedByteCount;
-    private long savedNanos = startNanos;
-    private long savedUnitCount = -1;
+    private volatile long savedUnitCount = -1;
+    private volatile long savedNanos = System.nanoTime();
+    private @Nullable SavedState suspendedState;
 
-    Checkpointer(JobFiles files, JobLease lease, QueryPlan plan) {
-        this.files = files;
+    Checkpointer(JobContext context, JobLease lease) {
+        this.context = context;
         this.lease = lease;
-        this.plan = plan.toByteString();
     }
 
-    /** Returns the saved snapshot if there is a readable one for this plan, and otherwise an empty one. */
-    ExecutionSnapshot readSnapshot(JobRecord record) {
+    /**
+     * Returns the state of this epoch's last attempt, or else that of the record's checkpoint, or else null.
+     *
+     * @param waitsForHolders whether an unreachable file is a retryable failure, rather than lost
+     */
+    @Nullable
+    SavedState restoreState(JobRecord record, boolean waitsForHolders) {
+        savedVersion = 0;
+        if (suspendedState != null || !record.hasCheckpoint()) {
+            return suspendedState;
+        }
+        Checkpoint latest = readFile(record.getCheckpoint(), waitsForHolders);
+        CheckpointChain restored = CheckpointChain.EMPTY.appendFile(record.getCheckpoint(), latest);
+        chain = restored;
+        QueryPlan plan = latest.getFormatVersion() == FORMAT_VERSION ? PlanCodec.parsePlan(latest.getPlan()) : null;
+        if (plan == null || plan.getFormatVersion() != PlanTypes.FORMAT_VERSION) {
+            LOG.warn(
+                    "job {} starts again, since its checkpoint is unreadable or has another format version",
+                    record.getId());
+            return null;
+        }
+        ExecutionSnapshot.Builder snapshot = latest.getSnapshot().toBuilder();
+        for (Checkpoint.Segment segment : latest.getSegmentsList()) {
+            Checkpoint contents = readFile(segment.getFile(), waitsForHolders);
+            CheckpointChain.decodeSegment(segment, contents, snapshot);
+            restored = restored.appendFile(segment.getFile(), contents);
+        }
+        chain = restored;
+        return new SavedState(plan, snapshot.build());
+    }
+
+    private Checkpoint readFile(FileReferenceMessage file, boolean waitsForHolders) {
         try {
-            Checkpoint checkpoint = record.hasCheckpoint()
-                    ? files.readMessage(record.getCheckpoint(), Checkpoint.parser())
-                    : Checkpoint.getDefaultInstance();
-            return checkpoint.getPlan().equals(plan)
-                    ? checkpoint.getSnapshot()
-                    : ExecutionSnapshot.getDefaultInstance();
+            return context.files().readMessage(file, Checkpoint.parser());
         } catch (SkyshardException e) {
-            LOG.warn("job {} starts again, since its checkpoint is unreadable: {}", record.getId(), e.getMessage());
-            return ExecutionSnapshot.getDefaultInstance();
+            boolean holderAbsent = context.runner().hasUnreachableWorkers()
+                    || file.getHolderIdsList().stream()
+                            .anyMatch(id -> context.runtime()
+                                    .getMembership()
+                                    .findNode(id)
+                                    .isEmpty());
+            if (!e.getCode().isRetryable() || waitsForHolders && holderAbsent) {
+                throw e;
+            }
+            LOG.warn("checkpoint file {} is lost: {}", file.getName(), e.getMessage());
+            return Checkpoint.getDefaultInstance();
         }
     }
 
-    void saveIfDue(QueryExecution execution, long acceptedUnitCount) {
-        long nanos = System.nanoTime();
-        savedUnitCount = savedUnitCount < 0 ? acceptedUnitCount : savedUnitCount;
-        if (writing
-                || execution.getLedgerVersion() == savedVersion
-                || nanos - savedNanos < TimeUnit.SECONDS.toNanos(savedByteCount) / BYTES_PER_SECOND
-                || nanos - savedNanos < Math.max(MINIMUM_INTERVAL.toNanos(), (nanos - startNanos) / AGE_PER_INTERVAL)) {
+    /** Keeps the state of a failed attempt, which is newer than any checkpoint. */
+    void setSuspendedState(SavedState state) {
+        suspendedState = state;
+    }
+
+    void saveIfDue(QueryPlan plan, QueryExecution execution, long acceptedUnitCount) {
+        suspendedState = null;
+        if (savedUnitCount < 0) {
+            savedUnitCount = acceptedUnitCount;
+        }
+        long version = execution.getLedgerVersion();
+        long elapsedNanos = execution.getElapsedNanos();
+        PendingWrite waiting = pending.get();
+        if (version == savedVersion
+                || elapsedNanos < MINIMUM_ELAPSED_NANOS
+                || System.nanoTime() - savedNanos
+                        < Math.clamp(
+                                elapsedNanos / ELAPSED_PER_INTERVAL, MINIMUM_INTERVAL_NANOS, MAXIMUM_INTERVAL_NANOS)) {
             return;
         }
-        boolean progressed = acceptedUnitCount > savedUnitCount;
-        long version = execution.getLedgerVersion();
-        Checkpoint checkpoint = Checkpoint.newBuilder()
-                .setPlan(plan)
-                .setSnapshot(execution.createSnapshot())
-                .build();
-        savedNanos = nanos;
-        savedUnitCount = acceptedUnitCount;
-        writing = true;
-        Thread.startVirtualThread(() -> {
-            try {
-                savedByteCount = checkpoint.getSerializedSize();
-                writeCheckpoint(checkpoint, progressed);
-                savedVersion = version;
-            } catch (SkyshardException e) {
-                LOG.debug("checkpoint of job {} failed: {}", lease.key().getId(), e.getMessage());
-            } finally {
-                writing = false;
-            }
-        });
+        // A write that has waited for its permit saves the latest state.
+        if (waiting == null || waiting.ledgerVersion() != version) {
+            pending.set(new PendingWrite(new SavedState(plan, execution.createSnapshot()), version, acceptedUnitCount));
+        }
+        if (!writing && context.runtime().getMembership().isConnected()) {
+            writing = true;
+            Thread.startVirtualThread(this::writePendingState);
+        }
     }
 
-    private void writeCheckpoint(Checkpoint checkpoint, boolean progressed) {
-        FileReferenceMessage file = files.writeMessage(
-                lease.key().getId(), "checkpoint-" + lease.key().getEpoch(), checkpoint);
-        AtomicReference<FileReferenceMessage> replaced = new AtomicReference<>();
+    /** Drops the state that waits for a permit. */
+    void cancelPendingWrite() {
+        pending.set(null);
+    }
+
+    private void writePendingState() {
+        context.checkpointPermits().acquireUninterruptibly();
+        long startNanos = System.nanoTime();
+        PendingWrite write = pending.getAndSet(null);
+        try {
+            if (write != null) {
+                savedNanos = startNanos;
+                writeCheckpoint(write.state(), write.acceptedUnitCount() > savedUnitCount);
+                savedVersion = write.ledgerVersion();
+                savedUnitCount = write.acceptedUnitCount();
+            }
+        } catch (SkyshardException e) {
+            LOG.debug("checkpoint of job {} failed: {}", lease.key().getId(), e.getMessage());
+        } finally {
+            writing = false;
+            if (write != null) {
+                Uninterruptibles.sleepUninterruptibly(
+                        MINIMUM_WRITE_DURATION.minusNanos(System.nanoTime() - startNanos));
+            }
+            context.checkpointPermits().release();
+        }
+    }
+
+    private void writeCheckpoint(SavedState state, boolean progressed) {
+        CheckpointChain retained = chain.retainLinks(state.snapshot());
+        Checkpoint checkpoint = retained.encodeSnapshot(state.snapshot())
+                .setFormatVersion(FORMAT_VERSION)
+                .setPlan(state.plan().toByteString())
+                .build();
+        FileReferenceMessage file = context.files().writeMessage(lease.key().getId(), DIRECTORY, checkpoint);
         try {
             lease.updateRecord(record -> {
-                if (!record.getCheckpoint().equals(file)) {
-                    replaced.set(record.hasCheckpoint() ? record.getCheckpoint() : null);
-                }
-                record.setCheckpoint(file);
+                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
+                retained.listFiles().forEach(segment -> holderIds.addAll(segment.getHolderIdsList()));
+                record.setCheckpoint(file).clearFormerHolderIds().addAllFormerHolderIds(holderIds);
                 if (progressed) {
                     record.clearCrashCount().clearHandoverCount();
                 }
             });
         } catch (JobLease.LostException e) {
-            replaced.set(file);
+            context.files().deleteFile(file);
+            throw e;
         }
-        FileReferenceMessage obsolete = replaced.get();
-        if (obsolete != null) {
-            files.deleteFile(obsolete);
+        List<FileReferenceMessage> obsoleteFiles = new ArrayList<>(chain.listFiles());
+        obsoleteFiles.removeAll(retained.listFiles());
+        chain = retained.appendFile(file, checkpoint);
+        // A paused holder must not delay the next checkpoint.
+        Thread.startVirtualThread(() -> obsoleteFiles.forEach(context.files()::deleteFile));
+    }
+
+    /** Deletes the checkpoints of a job that has ended. */
+    void deleteFiles(JobRecord record) {
+        if (record.hasCheckpoint()) {
+            Set<String> holderIds = new HashSet<>(record.getFormerHolderIdsList());
+            holderIds.addAll(record.getCheckpoint().getHolderIdsList());
+            context.files()
+                    .getReplicatedFiles()
+                    .deleteByPrefix(JobFiles.getDirectory(record.getId()) + "/" + DIRECTORY, holderIds);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import java.util.concurrent.Semaphore;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
@@ -16,7 +17,8 @@ record JobContext(
         QueryPreparer preparer,
         QueryRunner runner,
         PartialLeases leases,
-        PartialFetcher fetcher) {
+        PartialFetcher fetcher,
+        Semaphore checkpointPermits) {
     String getLocalOwnerName() {
         return runtime.getLocalNode().getProcessName();
     }

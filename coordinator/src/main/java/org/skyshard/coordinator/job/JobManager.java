@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,16 @@ public final class JobManager implements JobService, AutoCloseable {
         Settings settings = runtime.getConfiguration().settings();
         this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog());
         this.files = new JobFiles(runtime.getReplicatedFiles(), Math.max(2, settings.getInt("job.replication", 3)));
-        this.context = new JobContext(runtime, store, files, clock, preparer, runner, leases, fetcher);
+        this.context = new JobContext(
+                runtime,
+                store,
+                files,
+                clock,
+                preparer,
+                runner,
+                leases,
+                fetcher,
+                new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true));
         this.retention = settings.getDuration("job.retention", Duration.ofDays(7));
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);
@@ -83,6 +93,7 @@ public final class JobManager implements JobService, AutoCloseable {
 
     public void start() {
         context.runtime().addService(supervisor);
+        context.runtime().addService(new JobStateReporter(context.runtime().getMetadataStore(), store));
         context.runtime().getCounters().registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
         context.runtime().addService(new DrainReporter(sweeper, sweeping::requestRun));

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
@@ -80,12 +81,17 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             return;
         }
         JobRecord started = awaitStartCommit();
-        checkpointer.saveIfDue(execution, progress.acceptedUnitCount());
+        checkpointer.saveIfDue(query.plan(), execution, progress.acceptedUnitCount());
         if (started.getExecutionDurationMillis() != 0
                 && context.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
         }
+    }
+
+    @Override
+    public void handleSuspended(ExecutionSnapshot snapshot) {
+        checkpointer.setSuspendedState(new Checkpointer.SavedState(query.plan(), snapshot));
     }
 
     /** Under a row limit, most partials would be stored in vain. */
@@ -130,6 +136,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Waits for the start's commit, so that the next attempt reads the release that this one has recorded. */
     @Override
     public void close() {
+        checkpointer.cancelPendingWrite();
         resultWriter.close();
         var _ = startCommit.exceptionally(_ -> JobRecord.getDefaultInstance()).join();
     }

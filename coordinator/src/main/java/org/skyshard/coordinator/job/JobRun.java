@@ -9,6 +9,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.ProgressReport;
@@ -30,6 +31,9 @@ final class JobRun implements Runnable {
     private static final Duration MAXIMUM_RETRY_DURATION = Duration.ofMinutes(5);
     private static final int MAXIMUM_CRASH_COUNT = 8;
 
+    /** How long a new owner waits for a worker that holds the checkpoint. */
+    private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
+
     private final JobContext context;
     private final JobLease lease;
     private final JobRecord initialRecord;
@@ -40,6 +44,8 @@ final class JobRun implements Runnable {
     private final long startupDeadlineNanos;
 
     private final ProgressTracker tracker = new ProgressTracker();
+    private final Checkpointer checkpointer;
+    private final long startNanos = System.nanoTime();
 
     JobRun(JobContext context, JobRecord record, CompletableFuture<JobRecord> creation, long startupDeadlineNanos) {
         this.initialRecord = record;
@@ -52,6 +58,7 @@ final class JobRun implements Runnable {
                         .setEpoch(record.getEpoch())
                         .build());
         this.startupDeadlineNanos = startupDeadlineNanos;
+        this.checkpointer = new Checkpointer(context, lease);
     }
 
     boolean isBeingCreated() {
@@ -124,10 +131,18 @@ final class JobRun implements Runnable {
         EarlierRelease earlierRelease = record.getManifestHash().isEmpty()
                 ? null
                 : new EarlierRelease(record.getRelease(), record.getManifestHash());
-        try (PreparedQuery query = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
-            Checkpointer checkpointer = new Checkpointer(context.files(), lease, query.plan());
+        Checkpointer.SavedState saved =
+                checkpointer.restoreState(record, System.nanoTime() - startNanos < CHECKPOINT_TIMEOUT.toNanos());
+        try (PreparedQuery planned = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
+            // A new plan can differ, for example in its partitions after a worker has been removed.
+            PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
-                context.runner().runQuery(lease.key(), query, checkpointer.readSnapshot(record), observer);
+                context.runner()
+                        .runQuery(
+                                lease.key(),
+                                query,
+                                saved == null ? ExecutionSnapshot.getDefaultInstance() : saved.snapshot(),
+                                observer);
             }
         }
     }

@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -31,11 +30,7 @@ record ProgressReader(JobContext context, JobSupervisor supervisor) {
                 report.getRemainingMillis() == 0
                         ? null
                         : Instant.ofEpochMilli(context.clock().getMillis() + report.getRemainingMillis()),
-                report.getCompletedChunks().isEmpty()
-                        ? List.of()
-                        : UnitSets.decode(report.getCompletedChunks()).stream()
-                                .boxed()
-                                .toList(),
+                UnitSets.decode(report.getCompletedChunks()).stream().boxed().toList(),
                 report.getCountersMap());
     }
 

@@ -11,16 +11,9 @@ import org.skyshard.exchange.UnitSets;
 final class ProgressTracker {
     private AdmissionQueue.@Nullable Ticket ticket;
     private ExecutionProgress progress = ExecutionProgress.NONE;
-    private long firstReportNanos;
-    private long firstAcceptedCount = -1;
-
-    /** 0 until the current execution has made measurable progress. */
-    private long remainingMillis;
 
     synchronized void setTicket(AdmissionQueue.Ticket newTicket) {
         ticket = newTicket;
-        firstAcceptedCount = -1;
-        remainingMillis = 0;
     }
 
     synchronized ExecutionProgress getProgress() {
@@ -29,16 +22,18 @@ final class ProgressTracker {
 
     synchronized void recordProgress(ExecutionProgress current) {
         progress = current;
-        if (firstAcceptedCount < 0) {
-            firstAcceptedCount = current.acceptedUnitCount();
-            firstReportNanos = System.nanoTime();
-        } else if (current.acceptedUnitCount() > firstAcceptedCount) {
-            remainingMillis = Math.max(
-                    1,
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstReportNanos)
-                            * (current.plannedUnitCount() - current.acceptedUnitCount())
-                            / (current.acceptedUnitCount() - firstAcceptedCount));
+    }
+
+    /** Extrapolates the mean rate under all owners, so lost work and waiting both delay the estimate. Returns 0 if it is unknown. */
+    private long estimateRemainingMillis() {
+        if (progress.acceptedUnitCount() == 0 || ticket != null && !ticket.isAdmitted()) {
+            return ticket == null ? 0 : Math.ceilDiv(ticket.estimateRemainingNanos(), 1_000_000);
         }
+        return Math.max(
+                1,
+                TimeUnit.NANOSECONDS.toMillis(progress.elapsedNanos())
+                        * (progress.plannedUnitCount() - progress.acceptedUnitCount())
+                        / progress.acceptedUnitCount());
     }
 
     synchronized ProgressReport createReport() {
@@ -46,10 +41,7 @@ final class ProgressTracker {
                 .setQueuePosition(ticket == null ? 0 : ticket.getPosition())
                 .setCompletedUnitCount(progress.acceptedUnitCount())
                 .setPlannedUnitCount(progress.plannedUnitCount())
-                .setRemainingMillis(
-                        remainingMillis > 0 || ticket == null
-                                ? remainingMillis
-                                : Math.ceilDiv(ticket.estimateRemainingNanos(), 1_000_000))
+                .setRemainingMillis(estimateRemainingMillis())
                 .setCompletedChunks(UnitSets.encode(progress.acceptedChunks()))
                 .putAllCounters(progress.counters())
                 .build();

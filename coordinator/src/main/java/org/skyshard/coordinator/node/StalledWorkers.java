@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The workers whose scans made no progress for a whole timeout, although they answer probes and lookups. All scans of this
- * coordinator avoid such a worker until it restarts or completes a trial task, whose output is discarded. Thread-safe.
+ * coordinator avoid such a worker until it restarts or makes progress during a trial task, whose output is discarded. Thread-safe.
  */
 public final class StalledWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(StalledWorkers.class);
@@ -74,6 +74,7 @@ public final class StalledWorkers {
 
     private final class TrialObserver implements StreamObserver<TaskEvent> {
         private final String workerId;
+        private long progressCount = Long.MAX_VALUE;
 
         TrialObserver(String workerId) {
             this.workerId = workerId;
@@ -81,7 +82,11 @@ public final class StalledWorkers {
 
         @Override
         public void onNext(TaskEvent event) {
-            if (event.hasPartial() && stalls.remove(workerId) != null) {
+            // A large chunk takes longer than the trial. Only a task in a convoy reports a backlog, and counts only
+            // scans.
+            boolean progressed = event.hasPartial() || event.getProgressCount() > progressCount;
+            progressCount = event.hasBacklogNanos() ? event.getProgressCount() : progressCount;
+            if (progressed && stalls.remove(workerId) != null) {
                 LOG.info("worker {} scans again", workerId);
             }
         }

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.protocol.Partial;
@@ -17,6 +18,9 @@ public interface ExecutionObserver {
 
     /** Receives a partial of the last stage when it arrives; the ledger may reject or revoke it. Must not block. */
     default void handleResultPartial(Partial partial) {}
+
+    /** Receives the state of an execution that a failure has ended, from which another attempt can continue. */
+    default void handleSuspended(ExecutionSnapshot snapshot) {}
 
     /** Receives the complete result. If it throws an UnreadablePartialException, that partial is computed again. */
     default void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {}

@@ -20,6 +20,7 @@ public final class PartialLeases {
     }
 
     void addPartial(QueryKey query, Partial partial) {
+        partial.getReplicasList().forEach(replica -> addPartial(query, replica));
         if (!partial.getHolderId().isEmpty()) {
             holdersByQuery
                     .computeIfAbsent(query, _ -> ConcurrentHashMap.newKeySet())

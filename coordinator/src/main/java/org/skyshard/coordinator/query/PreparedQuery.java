@@ -30,6 +30,10 @@ public record PreparedQuery(
         String releaseName,
         Map<String, AttachedTable> attachedTables)
         implements AutoCloseable {
+    public PreparedQuery withPlan(QueryPlan newPlan) {
+        return new PreparedQuery(user, newPlan, columns, mode, rowLimit, release, releaseName, attachedTables);
+    }
+
     public String getManifestHash() {
         return release == null ? "" : release.getManifest().getHash();
     }

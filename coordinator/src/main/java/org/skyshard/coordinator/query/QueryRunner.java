@@ -16,6 +16,7 @@ import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.query.RpcEnvironment.Notification;
 import org.skyshard.coordinator.schedule.DemotionException;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.coordinator.schedule.InlineBudget;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
@@ -46,6 +47,7 @@ public final class QueryRunner {
     private final SchedulerSettings settings;
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
+    private final InlineBudget inlineBudget;
     private final IdLocator bulkLocator;
     private final HedgeDelay.ByCost hedgeDelays;
     /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
@@ -67,6 +69,8 @@ public final class QueryRunner {
         this.attachedTables = attachedTables;
         this.leases = leases;
         this.admission = admission;
+        this.inlineBudget = new InlineBudget(runtime.getConfiguration().memoryBytes() / 8);
+        runtime.getCounters().registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits =
                 new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
         this.settings = readSettings(runtime.getConfiguration().settings());
@@ -83,6 +87,8 @@ public final class QueryRunner {
                 settings.getDuration("query.heartbeat_timeout", defaults.heartbeatTimeout()),
                 settings.getDuration("query.progress_timeout", defaults.progressTimeout()),
                 settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
+                settings.getDuration("query.unavailable_grace", defaults.maximumUnavailableGrace()),
+                settings.getDuration("query.holder_timeout", defaults.holderTimeout()),
                 settings.getDuration("query.hedge_delay", defaults.hedgeDelay()),
                 settings.getInt("query.duplicated_percent", defaults.duplicatedPercent()));
     }
@@ -97,7 +103,9 @@ public final class QueryRunner {
         return new SchedulerSettings(
                 settings.heartbeatTimeout(),
                 settings.progressTimeout(),
-                runtime.getConfiguration().settings().getDuration("query.unavailable_grace", defaultGrace),
+                Comparators.min(defaultGrace, settings.maximumUnavailableGrace()),
+                settings.maximumUnavailableGrace(),
+                settings.holderTimeout(),
                 settings.hedgeDelay(),
                 settings.duplicatedPercent());
     }
@@ -197,7 +205,8 @@ public final class QueryRunner {
             HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
                     stageChunks, runtime.getMembership().getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
-            RpcEnvironment environment = new RpcEnvironment(runtime, health, localExecutor, workerLoads, hedgeDelay);
+            RpcEnvironment environment =
+                    new RpcEnvironment(runtime, health, localExecutor, workerLoads, inlineBudget, hedgeDelay);
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),
@@ -230,11 +239,12 @@ public final class QueryRunner {
                         if (lostResultCount == MAXIMUM_LOST_RESULT_COUNT) {
                             throw e;
                         }
-                        execution.revokePartials(partial -> partial.getName().equals(e.getPartialName()));
+                        execution.handleUnreadableResult(e);
                     }
                 }
             } catch (DemotionException | SkyshardException e) {
                 snapshot = execution.createSnapshot();
+                observer.handleSuspended(snapshot);
                 throw e;
             } finally {
                 execution.cancel();
@@ -290,6 +300,7 @@ public final class QueryRunner {
                 execution.handleDisconnect(notification.task());
             } else {
                 leases.addPartial(key, event.getPartial());
+                event.getMaintained().getPartialsList().forEach(partial -> leases.addPartial(key, partial));
                 execution.handleEvent(notification.task(), event);
                 if (event.hasPartial()
                         && notification.task().getStageId() == query.plan().getStagesCount() - 1) {

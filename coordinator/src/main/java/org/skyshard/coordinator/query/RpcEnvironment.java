@@ -17,6 +17,7 @@ import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.schedule.InlineBudget;
 import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
@@ -36,6 +37,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final NodeHealth health;
     private final TaskExecutor localExecutor;
     private final WorkerLoads workerLoads;
+    private final InlineBudget inlineBudget;
     private final HedgeDelay hedgeDelay;
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
@@ -44,7 +46,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
             NodeHealth health,
             TaskExecutor localExecutor,
             WorkerLoads workerLoads,
+            InlineBudget inlineBudget,
             HedgeDelay hedgeDelay) {
+        this.inlineBudget = inlineBudget;
         this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
         this.runtime = runtime;
@@ -181,6 +185,24 @@ final class RpcEnvironment implements SchedulerEnvironment {
     @Override
     public WorkerLoads getWorkerLoads() {
         return workerLoads;
+    }
+
+    @Override
+    public InlineBudget getInlineBudget() {
+        return inlineBudget;
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return runtime.getMembership().isConnected();
+    }
+
+    @Override
+    public String getFailureDomain(String nodeId) {
+        return runtime.getMembership()
+                .findNode(nodeId)
+                .map(NodeInfo::failureDomain)
+                .orElse(nodeId);
     }
 
     private final class TaskCall implements ClientResponseObserver<TaskRequest, TaskEvent> {

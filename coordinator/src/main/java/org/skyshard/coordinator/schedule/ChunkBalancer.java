@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
@@ -36,6 +37,28 @@ final class ChunkBalancer {
         chunks.forEach((int chunk) -> environment
                 .getWorkerLoads()
                 .recordTransfer(query.manifestHash(), chunk, successorId, environment.getNanos()));
+    }
+
+    /** Gives the workers that have returned their pending chunks back, since newer scans read those chunks there. */
+    void returnDisplacedChunks(StageExecution stage) {
+        for (String workerId : List.copyOf(stage.displacedChunks.keySet())) {
+            if (!environment.isReachable(workerId) || environment.getStallNanos(workerId) >= 0) {
+                continue;
+            }
+            RoaringBitmap chunks = stage.failures.removeFailedUnits(
+                    workerId, Objects.requireNonNull(stage.displacedChunks.remove(workerId)));
+            YieldRequest request = YieldRequest.newBuilder()
+                    .setManifestHash(query.manifestHash())
+                    .setChunks(UnitSets.encode(chunks))
+                    .setForced(true)
+                    .build();
+            stage.tasks.stream()
+                    .filter(task ->
+                            !task.getNodeId().equals(workerId) && RoaringBitmap.intersects(task.remainingUnits, chunks))
+                    .map(Task::getNodeId)
+                    .distinct()
+                    .forEach(peerId -> environment.requestYield(List.of(peerId), request));
+        }
     }
 
     private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {

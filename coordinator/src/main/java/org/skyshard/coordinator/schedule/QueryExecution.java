@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.plan.Stage;
@@ -21,12 +21,17 @@ import org.skyshard.plan.Stages;
  * feeds it events and calls {@link #advance} regularly. A method that throws ends the execution; the driver then calls
  * {@link #cancel}.
  *
- * <p>Invariants: a stage has tasks only while all its inputs are complete, and every accepted partial derives from the
- * currently accepted partials of its stage's inputs. The second holds because revoking a partial resets all stages
- * downstream of it. That matters when a rerun may give other rows, as a LIMIT without ORDER BY does. The
- * exception is a stage that only reads an upload or VALUES, whose rerun is known to give the same rows.
+ * <p>Invariants: a task starts only while all inputs of its stage are complete, and all tasks and accepted partials derive from
+ * the same rows of each stage. Lost output therefore reruns without affecting its consumers, unless its rows turn out to
+ * differ, as those of a LIMIT without ORDER BY can. All stages downstream of it then start again.
  */
 public final class QueryExecution {
+    /** The first may be another query's fault. The others are those of isolated tasks. */
+    private static final int MAXIMUM_HEAP_ERROR_COUNT = 3;
+
+    private static final int MAXIMUM_READ_FAILURE_COUNT = 30;
+
+    private final SchedulerContext context;
     private final QuerySpecification query;
     private final SchedulerSettings settings;
     private final SchedulerEnvironment environment;
@@ -34,8 +39,13 @@ public final class QueryExecution {
     private final ExecutionCounters counters = new ExecutionCounters();
     private final TaskDispatcher dispatcher;
     private final ChunkBalancer balancer;
+    private final MaintenanceTasks maintenance;
+    private final HolderMonitor holders;
+    private final InputReplicator replicator;
+    private final FailureRounds heapErrors;
+    private final FailureRounds readFailures;
     private final long startNanos;
-    private long ledgerVersion;
+    private long lossCount;
     private long advanceNanos;
 
     /** Starts from the snapshot, which is the default instance for a new query. */
@@ -49,10 +59,18 @@ public final class QueryExecution {
         this.environment = environment;
         this.startNanos = environment.getNanos();
         this.advanceNanos = startNanos;
-        this.dispatcher = new TaskDispatcher(query, settings, environment, counters);
+        this.context =
+                new SchedulerContext(query, settings, environment, counters, startNanos - snapshot.getElapsedNanos());
+        this.dispatcher = new TaskDispatcher(context);
         this.balancer = new ChunkBalancer(query, environment);
+        this.maintenance = new MaintenanceTasks(context);
+        this.holders = new HolderMonitor(context, maintenance);
+        this.replicator = new InputReplicator(context, maintenance, holders);
+        this.heapErrors = new FailureRounds(snapshot.getHeapErrorCount(), startNanos);
+        this.readFailures = new FailureRounds(0, startNanos);
         for (Stage stage : query.plan().getStagesList()) {
-            StageExecution execution = new StageExecution(stages.size(), stage, getPlannedUnits(stages.size(), stage));
+            StageExecution execution = new StageExecution(
+                    stages.size(), stage, getPlannedUnits(stages.size(), stage), environment.getInlineBudget());
             for (int inputId : Stages.getInputStages(stage)) {
                 execution.inputs.add(stages.get(inputId));
                 stages.get(inputId).consumers.add(execution);
@@ -84,17 +102,15 @@ public final class QueryExecution {
         // A pause of this process is not the workers' silence.
         boolean wasPaused = nanos - advanceNanos > settings.heartbeatTimeout().toNanos() / 2;
         advanceNanos = nanos;
+        for (Task task : maintenance.listTasks()) {
+            if (hasTimedOut(task, nanos, wasPaused)) {
+                abandonTask(task);
+            }
+        }
         for (StageExecution stage : stages) {
+            balancer.returnDisplacedChunks(stage);
             for (Task task : List.copyOf(stage.tasks)) {
-                if (wasPaused) {
-                    task.eventNanos = nanos;
-                    task.progressNanos = nanos;
-                }
-                if (environment.isLost(task.getNodeId())
-                        || nanos - task.eventNanos > settings.heartbeatTimeout().toNanos()
-                        || nanos - task.progressNanos
-                                > settings.progressTimeout().toNanos()
-                        || hasStalledSinceStart(task, nanos)) {
+                if (hasTimedOut(task, nanos, wasPaused)) {
                     abandonTask(task);
                 } else if (query.interactive()) {
                     dispatcher.hedgeIfSlow(task);
@@ -103,12 +119,20 @@ public final class QueryExecution {
                 }
             }
         }
-        Predicate<Partial> isHolderLost = partial -> !partial.getHolderId().isEmpty()
-                && environment.isLost(partial.getHolderId(), partial.getHolderIncarnation());
-        if (stages.stream().anyMatch(stage -> isNeeded(stage) && stage.hasLostHolder(isHolderLost))) {
-            revokePartials(isHolderLost);
+        scheduleStages();
+    }
+
+    private boolean hasTimedOut(Task task, long nanos, boolean wasPaused) {
+        if (wasPaused) {
+            task.eventNanos = nanos;
+            task.progressNanos = nanos;
         }
-        startTasks();
+        return environment.isLost(task.getNodeId())
+                || nanos - task.eventNanos > settings.heartbeatTimeout().toNanos()
+                || !task.awaitsIsolation
+                        && (nanos - task.progressNanos
+                                        > settings.progressTimeout().toNanos()
+                                || hasStalledSinceStart(task, nanos));
     }
 
     /** Whether a scan has found the task's worker stalled meanwhile, so that this one need not wait for its own timeout. */
@@ -127,17 +151,27 @@ public final class QueryExecution {
         }
         StageExecution stage = task.stage;
         task.eventNanos = environment.getNanos();
-        if (event.getProgressCount() != task.progressCount) {
+        if (event.getProgressCount() != task.progressCount || task.awaitsIsolation) {
+            task.awaitsIsolation &= !event.getStarted();
             task.progressCount = event.getProgressCount();
             task.progressNanos = task.eventNanos;
+        }
+        if (maintenance.containsTask(task)) {
+            if (event.getLast()) {
+                maintenance.endTask(task, event.getMaintained().getPartialsList());
+            }
+            if (event.hasMaintained()) {
+                scheduleStages();
+            }
+            return;
         }
         switch (event.getKindCase()) {
             case PARTIAL -> acceptPartial(task, event.getPartial());
             case RETURNED -> reassignUnits(task, event.getReturned());
-            case FAILURE -> failUnits(task, task.remainingUnits, Failures.toException(event.getFailure()));
-            case UNREADABLE_PARTIAL -> revokeUnreadablePartial(task, event.getUnreadablePartial());
+            case FAILURE -> failTask(task, event);
+            case UNREADABLE_PARTIAL -> handleUnreadableInput(task, event);
             case DEMOTED -> throw new DemotionException();
-            case KIND_NOT_SET -> {}
+            case MAINTAINED, KIND_NOT_SET -> {}
         }
         if (event.getLast() && task.active) {
             stage.removeTask(task);
@@ -146,7 +180,7 @@ public final class QueryExecution {
         // An assignment visits all tasks and missing units, so a scan reassigns units only in advance().
         if ((event.getKindCase() != TaskEvent.KindCase.KIND_NOT_SET || event.getLast())
                 && (query.interactive() || stage.isComplete())) {
-            startTasks();
+            scheduleStages();
         }
     }
 
@@ -167,8 +201,10 @@ public final class QueryExecution {
         StageExecution stage = task.stage;
         RoaringBitmap units = UnitSets.decode(partial.getUnits());
         task.remainingUnits.andNot(units);
+        task.partialNanos = task.eventNanos;
+        stage.reserveInlineBytes(task, Math.max(0, task.reservedInlineBytes - StageExecution.getInlineBytes(partial)));
         if (stage.accept(units, partial)) {
-            ledgerVersion++;
+            stage.exclusionsRetried = false;
             stage.failures.clearLosses();
             if (stage.isChunkStage() && task.remainingUnits.isEmpty() && !query.interactive()) {
                 counters.recordWorkerFinish(TimeUnit.NANOSECONDS.toMillis(task.eventNanos - startNanos));
@@ -203,17 +239,58 @@ public final class QueryExecution {
         task.stage.failures.exclude(task.getNodeId(), units, failure);
     }
 
-    private void revokeUnreadablePartial(Task task, String name) {
-        // The consumer may be the isolated node, so its next attempt avoids it.
+    private void failTask(Task task, TaskEvent event) {
+        if (!event.getHeapExhausted()) {
+            failUnits(task, task.remainingUnits, Failures.toException(event.getFailure()));
+            return;
+        }
+        counters.add("heap_errors", 1);
+        lossCount++;
         task.stage.failures.avoid(task.getNodeId(), task.remainingUnits);
-        countLoss(task);
-        revokePartials(partial -> partial.getName().equals(name));
+        task.stage.failures.isolateUnits(task.remainingUnits);
+        if (heapErrors.countFailure(task, task.eventNanos) >= MAXIMUM_HEAP_ERROR_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "stage " + task.stage.id + " of query " + query.key().getId() + " needs more memory than "
+                            + task.getNodeId() + " has: it exhausted the heap in " + MAXIMUM_HEAP_ERROR_COUNT
+                            + " attempts");
+        }
+    }
+
+    private void handleUnreadableInput(Task task, TaskEvent event) {
+        SkyshardException cause = Failures.toException(event.getUnreadableCause());
+        if (cause.getCode() != ErrorCode.CORRUPT_DATA) {
+            // The consumer may be the partitioned node, so its next attempt avoids it.
+            task.stage.failures.avoid(task.getNodeId(), task.remainingUnits);
+        }
+        for (StageExecution input : task.stage.inputs) {
+            if (holders.reportUnreadable(input, event.getUnreadablePartial(), cause.getCode(), task.startNanos)
+                    && readFailures.countFailure(task, task.eventNanos) >= MAXIMUM_READ_FAILURE_COUNT) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "query " + query.key().getId() + " could not read the output of stage " + input.id + " in "
+                                + MAXIMUM_READ_FAILURE_COUNT + " attempts: " + cause.getMessage());
+            }
+        }
+    }
+
+    /** Makes the execution incomplete until the partial's holder has checked it, or its units have rerun. */
+    public void handleUnreadableResult(UnreadablePartialException failure) {
+        holders.reportUnreadable(
+                stages.getLast(),
+                failure.getPartialName(),
+                failure.getReadFailure().getCode(),
+                environment.getNanos());
     }
 
     private void abandonTask(Task task) {
+        environment.reportFailure(task.getNodeId());
+        if (maintenance.containsTask(task)) {
+            maintenance.endTask(task, List.of());
+            return;
+        }
         StageExecution stage = task.stage;
         stage.removeTask(task);
-        environment.reportFailure(task.getNodeId());
         counters.add("abandoned_tasks", 1);
         if (environment.getNanos() - task.progressNanos
                 > settings.progressTimeout().toNanos()) {
@@ -223,13 +300,15 @@ public final class QueryExecution {
                 environment.reportStall(task.getNodeId());
             }
         }
-        countLoss(task);
+        if (!task.awaitsIsolation) {
+            countLoss(task);
+        }
     }
 
     private void countLoss(Task task) {
         StageExecution stage = task.stage;
         RoaringBitmap fatalUnits = stage.failures.countLoss(task.remainingUnits);
-        ledgerVersion++;
+        lossCount++;
         if (!fatalUnits.isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -240,57 +319,56 @@ public final class QueryExecution {
         }
     }
 
-    /** Revokes the matching partials of each stage whose output is still needed, and resets the stages that used them. */
-    public void revokePartials(Predicate<Partial> isLost) {
-        boolean changed = true;
-        while (changed) {
-            changed = false;
-            for (StageExecution stage : stages.reversed()) {
-                RoaringBitmap units = isNeeded(stage) ? stage.revoke(isLost) : new RoaringBitmap();
-                if (!units.isEmpty()) {
-                    counters.add(
-                            stage.isChunkStage() ? "revoked_chunks" : "revoked_partitions", units.getCardinality());
-                    resetConsumers(stage);
-                    ledgerVersion++;
-                    changed = true;
+    private void scheduleStages() {
+        for (StageExecution stage : stages.reversed()) {
+            stage.needed = stage.consumers.isEmpty()
+                    || stage.consumers.stream().anyMatch(consumer -> consumer.needed && !consumer.isComplete());
+            holders.inspectHolders(stage);
+            replicator.replicateOutput(stage);
+        }
+        for (StageExecution stage : stages) {
+
+            resetConsumersIfChanged(stage);
+            if (!stage.needed) {
+                stage.cancelTasks();
+            } else if (stage.needsAssignment && !stage.isComplete()) {
+                if (stage.inputs.stream().allMatch(this::isConsumable)) {
+                    dispatcher.assignUnits(stage);
+                    // Skipping the chunks without routed rows can complete it.
+                    resetConsumersIfChanged(stage);
+                } else {
+                    stage.blocked = false;
                 }
             }
         }
     }
 
-    private static boolean isNeeded(StageExecution stage) {
-        return stage.consumers.isEmpty() || stage.consumers.stream().anyMatch(consumer -> !consumer.isComplete());
-    }
-
-    private void resetConsumers(StageExecution producer) {
+    private void resetConsumersIfChanged(StageExecution producer) {
+        if (!producer.isComplete() || producer.getRowChecksum() == producer.consumedChecksum) {
+            return;
+        }
+        producer.consumedChecksum = producer.getRowChecksum();
         boolean[] reset = new boolean[stages.size()];
         reset[producer.id] = true;
         for (StageExecution stage : stages.subList(producer.id + 1, stages.size())) {
             if (stage.inputs.stream().anyMatch(input -> reset[input.id])) {
+                reset[stage.id] = true;
                 stage.cancelTasks();
                 stage.blocked = false;
-                // A rerun gives the same rows, so an upload that dies with its coordinator costs no accepted chunk.
-                if (!Stages.isRepeatable(producer.stage) || producer.stage.getKind() != Stage.Kind.SINGLE) {
-                    reset[stage.id] = true;
-                    stage.revoke(_ -> true);
-                }
+                counters.add(
+                        stage.isChunkStage() ? "reset_chunks" : "reset_partitions",
+                        stage.getLedger().getAcceptedCount());
+                stage.revoke(_ -> true);
             }
         }
     }
 
-    private void startTasks() {
-        for (StageExecution stage : stages) {
-            if (stage.needsAssignment
-                    && !stage.isComplete()
-                    && isNeeded(stage)
-                    && stage.inputs.stream().allMatch(StageExecution::isComplete)) {
-                dispatcher.assignUnits(stage);
-            }
-        }
+    private boolean isConsumable(StageExecution stage) {
+        return stage.isComplete() && stage.copyTaskCount == 0 && holders.isReadable(stage);
     }
 
     public boolean isComplete() {
-        return stages.getLast().isComplete();
+        return isConsumable(stages.getLast());
     }
 
     /** Returns the partials whose concatenation is the result. Requires {@link #isComplete}. */
@@ -298,20 +376,30 @@ public final class QueryExecution {
         return stages.getLast().getOutput();
     }
 
-    /** Cancels all running tasks. */
+    /** Cancels all running tasks, and releases the memory that the execution has reserved. */
     public void cancel() {
-        stages.forEach(StageExecution::cancelTasks);
+        maintenance.listTasks().forEach(Task::stopTask);
+        stages.forEach(StageExecution::releaseResources);
     }
 
     /** Returns a number that changes whenever the snapshot would. */
     public long getLedgerVersion() {
-        return ledgerVersion;
+        return lossCount
+                + stages.stream().mapToLong(StageExecution::getLedgerVersion).sum();
     }
 
     public ExecutionSnapshot createSnapshot() {
-        ExecutionSnapshot.Builder snapshot = ExecutionSnapshot.newBuilder().putAllCounters(counters.getValues());
+        ExecutionSnapshot.Builder snapshot = ExecutionSnapshot.newBuilder()
+                .putAllCounters(counters.getValues())
+                .setElapsedNanos(getElapsedNanos())
+                .setHeapErrorCount(heapErrors.getRoundCount());
         stages.forEach(stage -> snapshot.addStages(stage.createSnapshot()));
         return snapshot.build();
+    }
+
+    /** Returns the time for which the query has executed, under all its owners. */
+    public long getElapsedNanos() {
+        return context.getElapsedNanos();
     }
 
     public ExecutionProgress getProgress() {
@@ -319,17 +407,18 @@ public final class QueryExecution {
         long plannedCount = 0;
         StageExecution scan = null;
         for (StageExecution stage : stages) {
-            acceptedCount += stage.isComplete()
+            acceptedCount += stage.isComplete() || !stage.needed
                     ? stage.getLedger().getPlannedCount()
                     : stage.getLedger().getAcceptedCount();
             plannedCount += stage.getLedger().getPlannedCount();
-            if (stage.isChunkStage() && (scan == null || scan.isComplete())) {
+            if (stage.isChunkStage() && (scan == null || scan.isComplete() || !scan.needed)) {
                 scan = stage;
             }
         }
         return new ExecutionProgress(
                 acceptedCount,
                 plannedCount,
+                getElapsedNanos(),
                 scan == null ? new RoaringBitmap() : scan.getLedger().getAcceptedUnits(),
                 counters.getValues());
     }

@@ -57,4 +57,11 @@ public interface SchedulerEnvironment {
     void requestYield(List<String> workerIds, YieldRequest request);
 
     WorkerLoads getWorkerLoads();
+
+    InlineBudget getInlineBudget();
+
+    /** Returns false while the membership cannot change. */
+    boolean hasQuorum();
+
+    String getFailureDomain(String nodeId);
 }

@@ -1,20 +1,25 @@
 package org.skyshard.coordinator.schedule;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot.StageSnapshot;
 import org.skyshard.exchange.ChunkLedger;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
 
 /** The ledger and the running tasks of one stage. */
@@ -30,25 +35,61 @@ final class StageExecution {
     /** Set while some missing units may have no task. */
     boolean needsAssignment = true;
 
+    /** Whether the result still depends on this stage's output. */
+    boolean needed = true;
+
+    /** The chunks that went to other replicas while each worker was unreachable. */
+    final Map<String, RoaringBitmap> displacedChunks = new TreeMap<>();
+
     boolean blocked;
     long blockedNanos;
+    long graceNanos;
+
     /** When a blocked stage last considered a retry, and how many workers were reachable then. */
     long retryNanos;
 
     int reachableWorkerCount;
+
+    /** Whether the exclusions have been cleared since the stage last made progress. */
     boolean exclusionsRetried;
+
+    /** The row checksum of the output from which the accepted partials and the tasks of later stages derive. */
+    long consumedChecksum;
+
+    /** In the query's elapsed time. */
+    long nextReplicationNanos;
+
+    int copyTaskCount;
+
     private final ChunkLedger<Partial> ledger;
-    /** One accepted partial for each process that holds any, so that a check for losses need not visit them all. */
-    private final Map<Holder, Partial> partialsByHolder = new HashMap<>();
-
+    private final InlineBudget inlineBudget;
+    private final Map<HeldPartials.Holder, HeldPartials> partialsByHolder = new LinkedHashMap<>();
     private long rowCount;
+    private long rowChecksum;
+    private long inlineBytes;
+    private long ledgerVersion;
 
-    private record Holder(String id, long incarnation) {}
-
-    StageExecution(int id, Stage stage, RoaringBitmap plannedUnits) {
+    StageExecution(int id, Stage stage, RoaringBitmap plannedUnits, InlineBudget inlineBudget) {
         this.id = id;
         this.stage = stage;
         this.ledger = new ChunkLedger<>(plannedUnits);
+        this.inlineBudget = inlineBudget;
+    }
+
+    /** Running tasks outlast the loss of part of an input, but no further task may start from what is left. */
+    boolean hasCompleteInputs() {
+        return inputs.stream().allMatch(input -> input.isComplete() && input.rowChecksum == input.consumedChecksum);
+    }
+
+    /** Returns true if each of several units reads the whole output. */
+    boolean isBroadcast() {
+        return stage.getOutput().getKind() == StageOutput.Kind.GATHER
+                && consumers.stream().anyMatch(consumer -> consumer.stage.getKind() != Stage.Kind.SINGLE);
+    }
+
+    /** Returns true if only a checksum can show that a rerun has given the consumers the same rows. */
+    boolean needsRowChecksum() {
+        return !consumers.isEmpty() && !Stages.isRepeatable(stage);
     }
 
     boolean isChunkStage() {
@@ -59,12 +100,101 @@ final class StageExecution {
         return ledger.isComplete() || stage.hasRowLimit() && isChunkStage() && rowCount >= stage.getRowLimit();
     }
 
+    /**
+     * Adds a partial to the ledger unless that rejects it. Where their order is irrelevant, the files of one process share an
+     * entry, so the ledger, its checkpoints and the consumers' requests grow with the workers and not with the data.
+     */
     boolean accept(RoaringBitmap units, Partial partial) {
-        boolean accepted = ledger.accept(units, partial);
-        if (accepted) {
-            recordPartial(partial);
+        if (!addPartial(units, partial)) {
+            return false;
         }
-        return accepted;
+        HeldPartials held = partialsByHolder.get(HeldPartials.Holder.fromPartial(partial));
+        if (held != null
+                && !consumers.isEmpty()
+                && (isChunkStage() || stage.getOutput().getKind() != StageOutput.Kind.GATHER)) {
+            String series = Partials.getSeries(partial);
+            for (Partial earlier : held.listPartials()) {
+                if (!earlier.getName().equals(partial.getName())
+                        && Partials.getSeries(earlier).equals(series)
+                        && earlier.getReplicasCount() + partial.getReplicasCount() == 0) {
+                    removePartial(partial);
+                    replacePartial(earlier, Partials.mergePartials(earlier, partial));
+                    break;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean addPartial(RoaringBitmap units, Partial partial) {
+        if (!ledger.accept(units, partial)) {
+            return false;
+        }
+        addTotals(partial, 1);
+        if (!partial.getHolderId().isEmpty()) {
+            partialsByHolder
+                    .computeIfAbsent(HeldPartials.Holder.fromPartial(partial), HeldPartials::new)
+                    .partialsByName
+                    .put(partial.getName(), partial);
+        }
+        return true;
+    }
+
+    /** {@code replacement} has some or all of the units of {@code accepted}. */
+    void replacePartial(Partial accepted, Partial replacement) {
+        removePartial(accepted);
+        Preconditions.checkState(
+                addPartial(UnitSets.decode(replacement.getUnits()), replacement),
+                "partial %s cannot replace %s",
+                replacement.getName(),
+                accepted.getName());
+    }
+
+    void removePartial(Partial accepted) {
+        ledger.remove(UnitSets.decode(accepted.getUnits()));
+        addTotals(accepted, -1);
+        HeldPartials held = partialsByHolder.get(HeldPartials.Holder.fromPartial(accepted));
+        if (held != null) {
+            held.partialsByName.remove(accepted.getName());
+        }
+    }
+
+    private void addTotals(Partial partial, int sign) {
+        ledgerVersion++;
+        rowCount += sign * partial.getRowCount();
+        rowChecksum += sign * partial.getRowChecksum();
+        long bytes = sign * getInlineBytes(partial);
+        inlineBytes += bytes;
+        inlineBudget.reserveBytes(bytes);
+    }
+
+    static long getInlineBytes(Partial partial) {
+        return partial.getHolderId().isEmpty() ? partial.getByteCount() + Partials.INLINE_OVERHEAD_BYTES : 0;
+    }
+
+    long getInlineBytes() {
+        return inlineBytes;
+    }
+
+    /** Changes the reservation for the partials that the task may still return inline. */
+    void reserveInlineBytes(Task task, long bytes) {
+        inlineBudget.reserveBytes(bytes - task.reservedInlineBytes);
+        task.reservedInlineBytes = bytes;
+    }
+
+    /** Ends the execution of the stage. */
+    void releaseResources() {
+        cancelTasks();
+        inlineBudget.reserveBytes(-inlineBytes);
+        inlineBytes = 0;
+    }
+
+    long getRowChecksum() {
+        return rowChecksum;
+    }
+
+    long getLedgerVersion() {
+        return ledgerVersion;
     }
 
     /** Accepts, as an empty partial, the chunks for which a routed input has no row. Requires complete inputs. */
@@ -83,25 +213,25 @@ final class StageExecution {
         }
     }
 
-    private void recordPartial(Partial partial) {
-        rowCount += partial.getRowCount();
-        partialsByHolder.putIfAbsent(new Holder(partial.getHolderId(), partial.getHolderIncarnation()), partial);
+    List<HeldPartials> listHolders() {
+        List<HeldPartials> holders = new ArrayList<>(partialsByHolder.values());
+        holders.removeIf(held -> held.partialsByName.isEmpty());
+        return holders;
     }
 
-    /** The predicate must depend only on a partial's holder. */
-    boolean hasLostHolder(Predicate<Partial> isHolderLost) {
-        return partialsByHolder.values().stream().anyMatch(isHolderLost);
+    /** Returns the accepted partial with the holder and the name of {@code partial}. */
+    @Nullable
+    Partial findStoredPartial(Partial partial) {
+        HeldPartials held = partialsByHolder.get(HeldPartials.Holder.fromPartial(partial));
+        return held == null ? null : held.partialsByName.get(partial.getName());
     }
 
-    RoaringBitmap revoke(Predicate<Partial> isLost) {
-        RoaringBitmap units = ledger.revoke(isLost);
-        if (!units.isEmpty()) {
-            rowCount = 0;
-            partialsByHolder.clear();
-            ledger.getPartials().forEach(this::recordPartial);
-            needsAssignment = true;
-        }
-        return units;
+    /** Removes and returns the matching partials. */
+    List<Partial> revoke(Predicate<Partial> isLost) {
+        List<Partial> lost = ledger.getPartials().stream().filter(isLost).toList();
+        lost.forEach(this::removePartial);
+        needsAssignment |= !lost.isEmpty();
+        return lost;
     }
 
     RoaringBitmap getUnassignedUnits() {
@@ -130,8 +260,8 @@ final class StageExecution {
     }
 
     void removeTask(Task task) {
-        task.active = false;
-        task.cancellation.run();
+        task.stopTask();
+        reserveInlineBytes(task, 0);
         tasks.remove(task);
         needsAssignment |= !task.remainingUnits.isEmpty();
     }
@@ -141,17 +271,17 @@ final class StageExecution {
     }
 
     StageSnapshot createSnapshot() {
-        StageSnapshot.Builder snapshot = StageSnapshot.newBuilder().addAllPartials(ledger.getPartials());
+        StageSnapshot.Builder snapshot =
+                StageSnapshot.newBuilder().addAllPartials(ledger.getPartials()).setConsumedChecksum(consumedChecksum);
         failures.getUnitsByLossCount().forEach(units -> snapshot.addFailedUnits(UnitSets.encode(units)));
         return snapshot.build();
     }
 
     void restore(StageSnapshot snapshot) {
+        consumedChecksum = snapshot.getConsumedChecksum();
         for (Partial partial : snapshot.getPartialsList()) {
-            if (!accept(UnitSets.decode(partial.getUnits()), partial)) {
-                throw new IllegalStateException(
-                        "snapshot of stage " + id + " conflicts with its plan at partial " + partial.getName());
-            }
+            // A later version may prune more chunks. The ledger then rejects the partial, and its other units rerun.
+            addPartial(UnitSets.decode(partial.getUnits()), partial);
         }
         snapshot.getFailedUnitsList()
                 .forEach(units -> failures.getUnitsByLossCount().add(UnitSets.decode(units)));

@@ -15,6 +15,14 @@ public final class Task {
     boolean reportedSlow;
     boolean hedged;
     boolean reportedBacklog;
+
+    /** Set while an isolated task waits for its turn on the node. */
+    boolean awaitsIsolation;
+
+    /** The part of the task's inline limit that it has not used, and that is reserved for it. */
+    long reservedInlineBytes;
+
+    long partialNanos;
     long eventNanos;
     long progressCount = -1;
     long progressNanos;
@@ -25,7 +33,13 @@ public final class Task {
         this.remainingUnits = units;
         this.startNanos = startNanos;
         this.eventNanos = startNanos;
+        this.partialNanos = startNanos;
         this.progressNanos = startNanos;
+    }
+
+    void stopTask() {
+        active = false;
+        cancellation.run();
     }
 
     public int getStageId() {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
 import org.skyshard.exchange.ChunkLedger;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.plan.Stages;
 
 /** Starts a query's tasks: first attempts, retries, hedges, and takeovers from slow workers. */
@@ -19,21 +21,24 @@ final class TaskDispatcher {
 
     private static final int RETRIES_PER_GRACE_PERIOD = 60;
 
+    /** In a scan that has run longer, only a task without a partial for this share of the elapsed time is duplicated. */
+    private static final long SHORT_SCAN_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final int ELAPSED_PER_SILENCE = 20;
+
+    private final SchedulerContext context;
     private final QuerySpecification query;
     private final SchedulerSettings settings;
     private final SchedulerEnvironment environment;
     private final ExecutionCounters counters;
     private final UnitAssigner assigner;
 
-    TaskDispatcher(
-            QuerySpecification query,
-            SchedulerSettings settings,
-            SchedulerEnvironment environment,
-            ExecutionCounters counters) {
-        this.query = query;
-        this.settings = settings;
-        this.environment = environment;
-        this.counters = counters;
+    TaskDispatcher(SchedulerContext context) {
+        this.context = context;
+        this.query = context.query();
+        this.settings = context.settings();
+        this.environment = context.environment();
+        this.counters = context.counters();
         this.assigner = new UnitAssigner(query, environment);
     }
 
@@ -79,6 +84,7 @@ final class TaskDispatcher {
         if (blocked && !stage.blocked) {
             stage.blockedNanos = environment.getNanos();
             stage.retryNanos = stage.blockedNanos;
+            stage.graceNanos = context.getGraceNanos();
         }
         stage.blocked = blocked;
         if (blocked) {
@@ -94,7 +100,7 @@ final class TaskDispatcher {
             if (!trialChunks.isEmpty()) {
                 environment.startTrial(
                         workerId,
-                        () -> new TaskRequests(query, stage, 1).createRequest(trialChunks),
+                        () -> new TaskRequests(context, stage, 1).createRequest(trialChunks),
                         settings.progressTimeout());
             }
         }
@@ -106,8 +112,8 @@ final class TaskDispatcher {
      */
     private boolean isRetryDue(StageExecution stage) {
         long nanos = environment.getNanos();
-        long graceNanos = settings.unavailableGrace().toNanos();
-        if (nanos - stage.retryNanos < graceNanos / RETRIES_PER_GRACE_PERIOD) {
+        long graceNanos = stage.graceNanos;
+        if (nanos - stage.retryNanos < settings.unavailableGrace().toNanos() / RETRIES_PER_GRACE_PERIOD) {
             return false;
         }
         int previousCount = stage.reachableWorkerCount;
@@ -118,7 +124,7 @@ final class TaskDispatcher {
 
     private void checkGracePeriod(StageExecution stage, RoaringBitmap units) {
         long blockedNanos = environment.getNanos() - stage.blockedNanos;
-        long graceNanos = settings.unavailableGrace().toNanos();
+        long graceNanos = stage.graceNanos;
         if (blockedNanos > graceNanos / 2 && !stage.exclusionsRetried) {
             // A corrupt replica may have been repaired, or a full disk freed.
             stage.exclusionsRetried = true;
@@ -132,7 +138,10 @@ final class TaskDispatcher {
     void hedgeIfSlow(Task task) {
         long ageNanos = environment.getNanos() - task.startNanos;
         long delayNanos = settings.hedgeDelay().toNanos();
-        if (task.hedged || ageNanos < delayNanos || task.getNodeId().equals(environment.getLocalNodeId())) {
+        if (task.hedged
+                || ageNanos < delayNanos
+                || !task.stage.hasCompleteInputs()
+                || task.getNodeId().equals(environment.getLocalNodeId())) {
             return;
         }
         boolean withinBudget = !task.reportedSlow && environment.reportSlowTask(task.getNodeId());
@@ -162,8 +171,8 @@ final class TaskDispatcher {
         ChunkLedger<Partial> ledger = stage.getLedger();
         if (task.hedged
                 || !stage.isChunkStage()
-                || 100L * ledger.getAcceptedCount()
-                        < (100L - settings.duplicatedPercent()) * ledger.getPlannedCount()) {
+                || 100L * ledger.getAcceptedCount() < (100L - settings.duplicatedPercent()) * ledger.getPlannedCount()
+                || !stage.hasCompleteInputs()) {
             return;
         }
         // The first call only notes the task, so that one that is about to finish is left alone.
@@ -172,6 +181,10 @@ final class TaskDispatcher {
             return;
         }
         long nanos = environment.getNanos();
+        long elapsedNanos = context.getElapsedNanos();
+        if (elapsedNanos > SHORT_SCAN_NANOS && nanos - task.partialNanos < elapsedNanos / ELAPSED_PER_SILENCE) {
+            return;
+        }
         Assignment assignment = assigner.assign(
                 stage,
                 RoaringBitmap.and(task.remainingUnits, ledger.getMissingUnits()),
@@ -189,7 +202,7 @@ final class TaskDispatcher {
     /** Moves yielded chunks to the worker that asked for them. Any that it cannot run are assigned as usual. */
     void transferChunks(StageExecution stage, RoaringBitmap chunks, String successorId) {
         RoaringBitmap transferred = RoaringBitmap.and(chunks, assigner.getUsableChunks(stage, successorId));
-        if (environment.isReachable(successorId) && !transferred.isEmpty()) {
+        if (environment.isReachable(successorId) && !transferred.isEmpty() && stage.hasCompleteInputs()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);
 
@@ -199,7 +212,7 @@ final class TaskDispatcher {
 
     private List<Task> startTasks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
         List<Task> tasks = new ArrayList<>();
-        TaskRequests requests = new TaskRequests(query, stage, unitsByNode.size() + stage.tasks.size());
+        TaskRequests requests = new TaskRequests(context, stage, unitsByNode.size() + stage.tasks.size());
         unitsByNode.forEach((nodeId, units) -> {
             counters.add(
                     stage.isChunkStage() ? "rerun_chunks" : "rerun_partitions",
@@ -208,7 +221,10 @@ final class TaskDispatcher {
             Task task = new Task(stage, nodeId, units, environment.getNanos());
             stage.tasks.add(task);
             tasks.add(task);
-            task.cancellation = environment.startTask(task, requests.createRequest(units));
+            TaskRequest request = requests.createRequest(units);
+            task.awaitsIsolation = request.getIsolated();
+            stage.reserveInlineBytes(task, query.interactive() ? 0 : request.getInlineByteLimit());
+            task.cancellation = environment.startTask(task, request);
         });
         return tasks;
     }

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -15,39 +16,59 @@ import org.skyshard.plan.StageOutput;
 
 /** Builds the requests of one round of assignments for a stage, from the frozen output of its inputs. */
 final class TaskRequests {
-    /** The payload of one round that the owner holds in memory and in checkpoints; the rest stays on the producers. */
-    private static final long INLINE_BYTES_PER_ROUND = 8 << 20;
+    /** The payload of one stage that the owner holds in memory and in checkpoints; the rest stays on the producers. */
+    private static final long INLINE_BYTES_PER_STAGE = 8 << 20;
 
     private static final long MAXIMUM_INLINE_BYTES_PER_TASK = 1 << 20;
 
+    private final SchedulerContext context;
     private final QuerySpecification query;
     private final StageExecution stage;
     private final ByteString encodedStage;
     private final int taskCount;
-    private final long inlineByteLimit;
+    private final double inlineBytesPerUnit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
     /** Each input partial without its units and payload, which would be copied for every consumer. */
     private final IdentityHashMap<Partial, Partial> headers = new IdentityHashMap<>();
 
-    TaskRequests(QuerySpecification query, StageExecution stage, int taskCount) {
-        this.query = query;
+    TaskRequests(SchedulerContext context, StageExecution stage, int taskCount) {
+        Preconditions.checkState(stage.hasCompleteInputs(), "stage %s has an incomplete input", stage.id);
+        this.context = context;
+        this.query = context.query();
         this.stage = stage;
         this.encodedStage = stage.stage.toByteString();
         this.taskCount = taskCount;
-        this.inlineByteLimit = Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, INLINE_BYTES_PER_ROUND / Math.max(1, taskCount));
+        this.inlineBytesPerUnit = (double) computeInlineBytes(context, stage)
+                / Math.max(
+                        1,
+                        stage.getLedger().getPlannedCount() - stage.getLedger().getAcceptedCount());
+    }
+
+    private static long computeInlineBytes(SchedulerContext context, StageExecution stage) {
+
+        // An inline broadcast is copied into the request of every consumer.
+        int copyCount = !context.query().interactive() && stage.isBroadcast()
+                ? 1 + context.environment().getReachableWorkers().size()
+                : 1;
+        return Math.clamp(
+                INLINE_BYTES_PER_STAGE / copyCount - stage.getInlineBytes(),
+                0,
+                context.environment().getInlineBudget().computeGrantBytes() / copyCount);
     }
 
     TaskRequest createRequest(RoaringBitmap units) {
-        TaskRequest.Builder request = TaskRequest.newBuilder()
-                .setPlanFormatVersion(query.plan().getFormatVersion())
-                .setQuery(query.key())
-                .setManifestHash(query.manifestHash())
-                .setStageId(stage.id)
+        long inlineBytes = query.interactive()
+                ? INLINE_BYTES_PER_STAGE / Math.max(1, taskCount)
+                : (long) (inlineBytesPerUnit * units.getCardinality());
+        TaskRequest.Builder request = context.createRequest(stage)
                 .setStage(encodedStage)
                 .setUnits(UnitSets.encode(units))
-                .setInteractive(query.interactive())
                 .setStageTaskCount(taskCount)
-                .setInlineByteLimit(inlineByteLimit);
+                .setElapsedNanos(context.getElapsedNanos())
+                .setInputTimeoutNanos(context.getHolderTimeoutNanos())
+                .setComputesRowChecksum(stage.needsRowChecksum())
+                .setIsolated(!query.interactive() && stage.failures.needsIsolation(units))
+                .setInlineByteLimit(Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, inlineBytes));
         for (StageExecution input : stage.inputs) {
             boolean routed = input.stage.getOutput().hasRouting();
             boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER && !routed;
@@ -57,7 +78,9 @@ final class TaskRequests {
                 partials.addPartials(
                         routed
                                 ? selectChunks(partial, units)
-                                : partitioned ? selectPartitions(partial, units) : partial);
+                                : partitioned
+                                        ? selectPartitions(partial, units)
+                                        : partial.getHolderId().isEmpty() ? partial : getHeader(partial));
             }
             request.putInputs(input.id, partials.build());
         }
@@ -80,10 +103,16 @@ final class TaskRequests {
                 .build();
     }
 
+    private Partial getHeader(Partial partial) {
+        return headers.computeIfAbsent(partial, _ -> {
+            Partial.Builder header = partial.toBuilder().clearUnits().clearInlinePartitions();
+            header.getReplicasBuilderList().forEach(Partial.Builder::clearUnits);
+            return header.build();
+        });
+    }
+
     private Partial selectPartitions(Partial partial, RoaringBitmap partitions) {
-        Partial header = headers.computeIfAbsent(
-                partial,
-                _ -> partial.toBuilder().clearUnits().clearInlinePartitions().build());
+        Partial header = getHeader(partial);
         if (partial.getInlinePartitionsCount() == 0) {
             return header;
         }

@@ -17,7 +17,7 @@ public final class UnavailableUnitsException extends SkyshardException {
     }
 
     static SkyshardException create(QuerySpecification query, StageExecution stage, RoaringBitmap units) {
-        @Nullable SkyshardException cause = stage.failures.getLastCause();
+        @Nullable SkyshardException cause = stage.failures.findCause(units);
         if (cause != null && cause.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
             return cause;
         }

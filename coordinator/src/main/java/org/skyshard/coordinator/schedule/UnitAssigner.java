@@ -80,12 +80,17 @@ final class UnitAssigner {
         String successorId = query.interactive()
                 ? null
                 : environment.getWorkerLoads().findSuccessor(query.manifestHash(), chunk, environment.getNanos());
-        return findNode(
-                stage,
-                chunk,
-                replicas,
-                successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId)),
-                isAllowed);
+        int offset = successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId));
+        String node = findNode(stage, chunk, replicas, offset, isAllowed);
+        if (node != null
+                && !query.interactive()
+                && !node.equals(replicas.get(offset))
+                && !environment.isReachable(replicas.get(offset))) {
+            stage.displacedChunks
+                    .computeIfAbsent(replicas.get(offset), _ -> new RoaringBitmap())
+                    .add(chunk);
+        }
+        return node;
     }
 
     private @Nullable String findNode(

@@ -2,8 +2,10 @@ package org.skyshard.coordinator.schedule;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
@@ -11,17 +13,22 @@ import org.skyshard.common.SkyshardException;
 /** Where the units of one stage have failed, and how often. */
 final class UnitFailures {
     /** A unit that is lost with this many nodes is taken to be the cause. */
-    static final int MAXIMUM_LOSS_COUNT = 12;
+    static final int MAXIMUM_LOSS_COUNT = 8;
+
+    /** After this many losses a unit runs in isolation, so that a query that crashes nodes adds no further loss to others. */
+    private static final int ISOLATION_LOSS_COUNT = 2;
 
     private final Map<String, RoaringBitmap> excludedUnits = new HashMap<>();
     private final Map<String, RoaringBitmap> avoidedUnits = new HashMap<>();
     private final List<RoaringBitmap> unitsByLossCount = new ArrayList<>();
-    private @Nullable SkyshardException lastCause;
+
+    /** The latest exclusion is the last entry. */
+    private final SequencedMap<String, SkyshardException> causesByNode = new LinkedHashMap<>();
 
     /** Records that the node cannot run the units: its replica is corrupt or its disk is full. */
     void exclude(String nodeId, RoaringBitmap units, SkyshardException cause) {
         excludedUnits.computeIfAbsent(nodeId, _ -> new RoaringBitmap()).or(units);
-        lastCause = cause;
+        causesByNode.putLast(nodeId, cause);
     }
 
     boolean isExcluded(String nodeId, int unit) {
@@ -66,6 +73,17 @@ final class UnitFailures {
                 : RoaringBitmap.and(unitsByLossCount.get(MAXIMUM_LOSS_COUNT - 1), units);
     }
 
+    void isolateUnits(RoaringBitmap units) {
+        for (int count = 0; count < ISOLATION_LOSS_COUNT && !needsIsolation(units); count++) {
+            countLoss(units);
+        }
+    }
+
+    boolean needsIsolation(RoaringBitmap units) {
+        return unitsByLossCount.size() >= ISOLATION_LOSS_COUNT
+                && RoaringBitmap.intersects(unitsByLossCount.get(ISOLATION_LOSS_COUNT - 1), units);
+    }
+
     /** Forgets all losses. Progress shows that the nodes were not lost because of this stage. */
     void clearLosses() {
         unitsByLossCount.clear();
@@ -76,8 +94,14 @@ final class UnitFailures {
         return unitsByLossCount;
     }
 
+    /** Returns the latest failure of a node that is excluded for any of the units. */
     @Nullable
-    SkyshardException getLastCause() {
-        return lastCause;
+    SkyshardException findCause(RoaringBitmap units) {
+        return causesByNode.reversed().entrySet().stream()
+                .filter(entry -> RoaringBitmap.intersects(
+                        excludedUnits.getOrDefault(entry.getKey(), new RoaringBitmap()), units))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(null);
     }
 }

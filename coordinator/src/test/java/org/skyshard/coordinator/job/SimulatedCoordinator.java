@@ -11,6 +11,7 @@ import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.schedule.InlineBudget;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
@@ -31,10 +32,13 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
             SchedulerSettings.DEFAULT.heartbeatTimeout(),
             SchedulerSettings.DEFAULT.progressTimeout(),
             SchedulerSettings.DEFAULT.unavailableGrace(),
+            SchedulerSettings.DEFAULT.maximumUnavailableGrace(),
+            SchedulerSettings.DEFAULT.holderTimeout(),
             SchedulerSettings.DEFAULT.hedgeDelay(),
             15);
 
     private final WorkerLoads workerLoads = new WorkerLoads();
+    final InlineBudget inlineBudget = new InlineBudget(1 << 30);
     private final Simulation simulation;
     private final JobLease lease;
     private final SimulatedWorker localExecutor;
@@ -128,6 +132,21 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     @Override
     public WorkerLoads getWorkerLoads() {
         return workerLoads;
+    }
+
+    @Override
+    public InlineBudget getInlineBudget() {
+        return inlineBudget;
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return true;
+    }
+
+    @Override
+    public String getFailureDomain(String nodeId) {
+        return nodeId;
     }
 
     @Override

@@ -3,13 +3,17 @@ package org.skyshard.coordinator.job;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.job.Simulation.Row;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Failure;
+import org.skyshard.exchange.protocol.Maintenance;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.TaskEvent;
@@ -18,11 +22,12 @@ import org.skyshard.exchange.protocol.YieldRequest;
 
 /**
  * A node that follows the task protocol. Scanning a chunk gives one row for each partition, all marked with a number
- * that differs between attempts; later stages pass their rows on.
+ * that differs between attempts if the stage is not repeatable; later stages pass their rows on.
  */
 final class SimulatedWorker {
     final String id;
     final Set<Integer> corruptChunks = new HashSet<>();
+    final Map<String, Partial> files = new TreeMap<>();
     long incarnation;
     boolean alive = true;
     boolean registered = true;
@@ -102,13 +107,53 @@ final class SimulatedWorker {
                 return;
             }
             progressCount++;
-            if (pendingUnits.isEmpty()) {
+            if (request.hasMaintenance()) {
+                maintainPartials();
+            } else if (pendingUnits.isEmpty()) {
                 finish(TaskEvent.newBuilder().setRequestsChunks(true).setBacklogNanos(0));
             } else if (request.getInputsCount() == 0) {
                 scanChunks();
             } else {
                 runPartition(pendingUnits.first());
             }
+        }
+
+        private void maintainPartials() {
+            PartialList.Builder results = PartialList.newBuilder();
+            for (Partial partial : request.getMaintenance().getPartialsList()) {
+                if (request.getMaintenance().getKind() != Maintenance.Kind.COPY) {
+                    results.addPartials(Partials.listFileNames(partial).stream()
+                            .filter(files::containsKey)
+                            .map(files::get)
+                            .reduce(Partials::mergePartials)
+                            .orElse(Partial.getDefaultInstance())
+                            .toBuilder()
+                            .setHolderIncarnation(incarnation));
+                } else if (simulation.isReadable(partial)) {
+                    results.addPartials(storePartial(
+                            partial.toBuilder().clearFileNumbers().clearReplicas(),
+                            simulation.readRows(partial),
+                            true));
+                } else {
+                    finish(TaskEvent.newBuilder()
+                            .setFailure(Failure.newBuilder().setCode("UNAVAILABLE")));
+                    return;
+                }
+            }
+            finish(TaskEvent.newBuilder().setMaintained(results));
+        }
+
+        private Partial storePartial(Partial.Builder partial, List<Row> rows, boolean inFile) {
+            partial.setName(id + "-" + incarnation + "." + simulation.payloads.size());
+            simulation.payloads.put(partial.getName(), rows);
+            if (inFile) {
+                files.put(
+                        partial.getName(),
+                        partial.setHolderId(id)
+                                .setHolderIncarnation(incarnation)
+                                .build());
+            }
+            return partial.build();
         }
 
         private void scanChunks() {
@@ -126,7 +171,7 @@ final class SimulatedWorker {
                                             .setMessage("checksum mismatch"))));
                     continue;
                 }
-                int attempt = simulation.random.nextInt();
+                int attempt = simulation.repeatable ? 0 : simulation.random.nextInt(2);
                 for (int partition = 0; partition < Simulation.PARTITION_COUNT; partition++) {
                     rows.add(new Row(chunk, partition, attempt));
                 }
@@ -139,10 +184,19 @@ final class SimulatedWorker {
             for (PartialList input : new TreeMap<>(request.getInputsMap()).values()) {
                 for (Partial partial : input.getPartialsList()) {
                     if (!simulation.isReadable(partial)) {
-                        finish(TaskEvent.newBuilder().setUnreadablePartial(partial.getName()));
+                        finish(TaskEvent.newBuilder()
+                                .setUnreadablePartial(partial.getName())
+                                .setUnreadableCause(Failure.newBuilder()
+                                        .setCode(
+                                                simulation
+                                                                .workers
+                                                                .get(partial.getHolderId())
+                                                                .isResponsive()
+                                                        ? "CORRUPT_DATA"
+                                                        : "UNAVAILABLE")));
                         return;
                     }
-                    simulation.payloads.get(partial.getName()).stream()
+                    simulation.readRows(partial).stream()
                             .filter(row -> !input.getPartitioned() || row.partition() == unit)
                             .forEach(rows::add);
                 }
@@ -152,15 +206,21 @@ final class SimulatedWorker {
         }
 
         private void sendPartial(RoaringBitmap units, List<Row> rows) {
-            Partial.Builder partial = Partial.newBuilder()
-                    .setName("partial-" + simulation.payloads.size())
-                    .setUnits(UnitSets.encode(units))
-                    .setRowCount(rows.size())
-                    .setByteCount(rows.size() * simulation.bytesPerRow);
-            if (simulation.random.nextBoolean() && !id.startsWith("coordinator")) {
-                partial.setHolderId(id).setHolderIncarnation(incarnation);
-            }
-            simulation.payloads.put(partial.getName(), rows);
+            Partial partial = storePartial(
+                    Partial.newBuilder()
+                            .setUnits(UnitSets.encode(units))
+                            .setRowCount(rows.size())
+                            .setByteCount(rows.size() * simulation.bytesPerRow)
+                            .setRowChecksum(
+                                    request.getComputesRowChecksum()
+                                            ? rows.stream()
+                                                    .mapToLong(row -> new SplittableRandom(
+                                                                    row.chunk() * 2L + row.attempt())
+                                                            .nextLong())
+                                                    .sum()
+                                            : 0),
+                    rows,
+                    simulation.random.nextBoolean() && !id.startsWith("coordinator"));
             for (int copy = simulation.random.nextInt(20) == 0 ? 2 : 1; copy > 0; copy--) {
                 send(TaskEvent.newBuilder().setPartial(partial));
             }
@@ -172,7 +232,8 @@ final class SimulatedWorker {
         }
 
         void send(TaskEvent.Builder event) {
-            listener.accept(event.setProgressCount(progressCount).build());
+            listener.accept(
+                    event.setProgressCount(progressCount).setStarted(true).build());
         }
     }
 }

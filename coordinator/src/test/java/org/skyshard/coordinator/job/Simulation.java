@@ -20,14 +20,16 @@ import org.skyshard.coordinator.schedule.ChunkReplicas;
 import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
-import org.skyshard.plan.Stages;
+import org.skyshard.plan.Window;
 
 /** One job on a simulated cluster with a random schedule of faults. Everything follows from the seed. */
 final class Simulation {
@@ -45,6 +47,7 @@ final class Simulation {
     final Map<String, List<Row>> payloads = new HashMap<>();
     final Map<String, ExecutionSnapshot> checkpoints = new HashMap<>();
     final long bytesPerRow;
+    final boolean repeatable;
     List<Partial> result;
     private final List<List<String>> replicas = new ArrayList<>();
     private final Set<String> destroyedWorkers = new HashSet<>();
@@ -65,19 +68,24 @@ final class Simulation {
                 workers.get(ids.getFirst()).corruptChunks.add(chunk);
             }
         }
-        plan = createPlan(random.nextInt(4));
+        repeatable = random.nextBoolean();
+        plan = createPlan(random.nextInt(5));
         interactive = random.nextInt(4) == 0;
         bytesPerRow = random.nextBoolean() ? 10 : 10_000_000;
     }
 
-    /** The shapes are an extraction, a gather, a hash exchange, and two consumers of one exchange. */
-    private static QueryPlan createPlan(int shape) {
+    /** The shapes are an extraction, a gather, a hash exchange, two consumers of one exchange, and a broadcast. */
+    private QueryPlan createPlan(int shape) {
         QueryPlan.Builder plan = QueryPlan.newBuilder();
         plan.addStagesBuilder()
                 .setKind(Stage.Kind.CHUNKS)
-                .setOutput(
-                        StageOutput.newBuilder().setKind(shape >= 2 ? StageOutput.Kind.HASH : StageOutput.Kind.GATHER));
-        for (int i = 2; i <= shape; i++) {
+                .setOutput(StageOutput.newBuilder()
+                        .setKind(shape == 2 || shape == 3 ? StageOutput.Kind.HASH : StageOutput.Kind.GATHER))
+                .setRoot(
+                        repeatable
+                                ? PlanNode.newBuilder().setScan(Scan.getDefaultInstance())
+                                : PlanNode.newBuilder().setWindow(Window.getDefaultInstance()));
+        for (int i = 2; i <= (shape == 4 ? 2 : shape); i++) {
             plan.addStagesBuilder()
                     .setKind(Stage.Kind.PARTITIONS)
                     .setUnitCount(PARTITION_COUNT)
@@ -168,6 +176,10 @@ final class Simulation {
 
     private void stopWorker(SimulatedWorker worker, boolean permanently) {
         worker.kill(random.nextBoolean());
+        if (random.nextBoolean()) {
+            // A power loss.
+            worker.files.values().removeIf(_ -> random.nextBoolean());
+        }
         if (permanently) {
             destroyedWorkers.add(worker.id);
         }
@@ -198,7 +210,16 @@ final class Simulation {
 
     boolean isReadable(Partial partial) {
         SimulatedWorker holder = workers.get(partial.getHolderId());
-        return holder == null || holder.isResponsive() && holder.incarnation == partial.getHolderIncarnation();
+        return holder == null
+                || holder.isResponsive() && holder.files.keySet().containsAll(Partials.listFileNames(partial));
+    }
+
+    List<Row> readRows(Partial partial) {
+        return partial.getFileNumbers().isEmpty()
+                ? payloads.get(partial.getName())
+                : Partials.listFileNames(partial).stream()
+                        .flatMap(name -> payloads.get(name).stream())
+                        .toList();
     }
 
     void recordWrite(SimulatedCoordinator writer) {
@@ -209,7 +230,7 @@ final class Simulation {
 
     /** Runs after every event that reaches a coordinator. */
     void verifyLedgers(ExecutionSnapshot snapshot) {
-        List<Set<Row>> acceptedRows = new ArrayList<>();
+        Map<Integer, Integer> attemptsByChunk = new HashMap<>();
         for (int id = 0; id < snapshot.getStagesCount(); id++) {
             RoaringBitmap units = new RoaringBitmap();
             Set<Row> rows = new HashSet<>();
@@ -219,30 +240,41 @@ final class Simulation {
                     throw new AssertionError("stage " + id + " accepted some of units " + added + " twice");
                 }
                 units.or(added);
-                rows.addAll(payloads.get(partial.getName()));
+                rows.addAll(readRows(partial));
             }
-            for (int input : Stages.getInputStages(plan.getStages(id))) {
-                if (!acceptedRows.get(input).containsAll(rows)) {
+            // A rerun of the scan is compared with its consumers once it is complete.
+            for (Row row : id == 0 && units.getCardinality() < CHUNK_COUNT ? Set.<Row>of() : rows) {
+                if (attemptsByChunk.computeIfAbsent(row.chunk(), _ -> row.attempt()) != row.attempt()) {
                     throw new AssertionError(
-                            "stage " + id + " holds rows that derive from revoked output of stage " + input);
+                            "stage " + id + " holds rows of a superseded attempt of chunk " + row.chunk());
                 }
             }
-            acceptedRows.add(rows);
         }
     }
 
     private void verifyOutcome(JobRecord record) {
         assertThat(store.listOwnedJobs(record.getOwner())).isEmpty();
+        if (repeatable) {
+            assertThat(owner.execution.getProgress().counters()).doesNotContainKey("reset_partitions");
+        }
+        owner.execution.cancel();
+        assertThat(owner.inlineBudget.getReservedBytes()).isZero();
         if (record.getPhase() == JobRecord.Phase.ERROR) {
             verifyError(record);
             return;
         }
-        List<Row> rows = result.stream()
-                .flatMap(partial -> payloads.get(partial.getName()).stream())
-                .toList();
+        List<Row> rows =
+                result.stream().flatMap(partial -> readRows(partial).stream()).toList();
         Map<Row, Long> counts = rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
         assertThat(counts).hasSize(CHUNK_COUNT * PARTITION_COUNT);
-        assertThat(counts.values()).containsOnly(plan.getStagesCount() == 4 ? 2L : 1L);
+        assertThat(counts.values())
+                .containsOnly(
+                        plan.getStagesCount() == 4
+                                ? 2L
+                                : plan.getStagesCount() == 3
+                                                && plan.getStages(0).getOutput().getKind() == StageOutput.Kind.GATHER
+                                        ? PARTITION_COUNT
+                                        : 1L);
         assertThat(rows.stream().map(row -> List.of(row.chunk(), row.attempt())).distinct())
                 .as("one attempt for each chunk")
                 .hasSize(CHUNK_COUNT);

@@ -23,7 +23,10 @@ public final class FrameCodec {
     private FrameCodec() {}
 
     public static ByteString encodeFrame(Batch batch) {
-        ByteBuffer body = BatchCodec.encode(batch, null);
+        return wrapBody(BatchCodec.encode(batch, null));
+    }
+
+    static ByteString wrapBody(ByteBuffer body) {
         ByteBuffer header =
                 ByteBuffer.allocate(HEADER_BYTES).putInt(body.remaining()).putInt(computeChecksum(body.duplicate()));
         return UnsafeByteOperations.unsafeWrap(header.array()).concat(UnsafeByteOperations.unsafeWrap(body));
@@ -64,14 +67,20 @@ public final class FrameCodec {
 
     static void verifyFrames(ByteBuffer frames) {
         while (frames.hasRemaining()) {
-            int length = frames.remaining() >= HEADER_BYTES ? frames.getInt() : -1;
-            if (length < 0
-                    || length > frames.remaining() - Integer.BYTES
-                    || frames.getInt() != computeChecksum(frames.slice(frames.position(), length))) {
-                throw createCorruption();
-            }
-            frames.position(frames.position() + length);
+            var _ = unwrapBody(frames);
         }
+    }
+
+    /** Returns the verified body of the next frame, and advances past it. An empty body is refused, since zeros would pass as one. */
+    static ByteBuffer unwrapBody(ByteBuffer frames) {
+        int length = frames.remaining() >= HEADER_BYTES ? frames.getInt() : -1;
+        if (length <= 0
+                || length > frames.remaining() - Integer.BYTES
+                || frames.getInt() != computeChecksum(frames.slice(frames.position(), length))) {
+            throw createCorruption();
+        }
+        frames.position(frames.position() + length);
+        return frames.slice(frames.position() - length, length);
     }
 
     private static SkyshardException createCorruption() {

@@ -3,9 +3,12 @@ package org.skyshard.exchange.partial;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,7 +21,9 @@ import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
+import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.executor.output.RoutedRowSource;
 
@@ -38,12 +43,51 @@ public final class PartialFetcher {
         this.routedRowCount = runtime.getCounters().getCounter("routed_rows_received");
     }
 
-    /** Returns the input of one of the {@code consumerCount} tasks of a stage. */
-    public PartialReader openInput(String queryId, List<Partial> partials, int partition, int consumerCount) {
-        return new PartialReader(openSequence(
-                queryId,
-                Transfer.planRelayed(partials, directHolderLimit, scopes.nodeId, consumerCount),
-                List.of(partition)));
+    /** Returns one partition of the output of stage {@code stageId}, which is an input of the task. */
+    public PartialReader openInput(TaskRequest request, int stageId, int partition, RetryPolicy policy) {
+        String queryId = request.getQuery().getId();
+        PartialList input = request.getInputsOrThrow(stageId);
+        List<Integer> partitions = List.of(partition);
+        List<Transfer> transfers = new ArrayList<>(Transfer.planRelayed(
+                input.getPartialsList(), directHolderLimit, scopes.nodeId, request.getStageTaskCount()));
+        if (input.getPartitioned()) {
+            // Otherwise all consumers would read from the same producer at the same time.
+            Collections.rotate(
+                    transfers,
+                    Hashing.murmur3_32_fixed().hashUnencodedChars(scopes.nodeId).asInt());
+        }
+        return new PartialReader(new TransferSequence(
+                transfers,
+                transfer -> new ResumingFrames(
+                        transfer.partials(),
+                        openTransfer(queryId, transfer, partitions),
+                        partial -> openDirect(queryId, List.of(updateAddress(partial)), partitions),
+                        policy)));
+    }
+
+    /** A holder that has restarted may listen on another port. */
+    private Partial updateAddress(Partial partial) {
+        try {
+            return runtime.getMembership()
+                    .findNode(partial.getHolderId())
+                    .map(holder -> partial.toBuilder()
+                            .setHolderAddress(holder.getAddress())
+                            .build())
+                    .orElse(partial);
+        } catch (SkyshardException _) {
+            return partial;
+        }
+    }
+
+    /** Passes the verified frames of a GATHER output's partial to {@code writer}, without their row counts. */
+    public void copyPartial(String queryId, Partial partial, PartialWriter writer, Runnable cancellationCheck) {
+        try (FrameStream stream = openDirect(queryId, List.of(partial), List.of(0))) {
+            for (ByteString frames = stream.readFrames(); frames != null; frames = stream.readFrames()) {
+                cancellationCheck.run();
+                FrameCodec.verifyFrames(frames.asReadOnlyByteBuffer());
+                writer.writeFrames(0, frames, 0, 0);
+            }
+        }
     }
 
     /** Returns the rows that the partial of a CHUNK output has for its {@code routed_chunks}. */
@@ -107,10 +151,7 @@ public final class PartialFetcher {
         if (holderId.equals(scopes.nodeId)) {
             return transfer.partials().size() > 1
                     ? openDirect(queryId, transfer.partials(), partitions)
-                    : new LocalFrames(
-                            contact,
-                            () -> Iterators.concat(Iterators.transform(
-                                    partitions.iterator(), scopes.getFile(queryId, contact.getName())::readPartition)));
+                    : new LocalFrames(contact, () -> readLocalFiles(queryId, contact, partitions));
         }
         return new RemoteFrames(
                 transfer,
@@ -123,7 +164,20 @@ public final class PartialFetcher {
                                 .build()));
     }
 
+    private Iterator<ByteString> readLocalFiles(String queryId, Partial partial, List<Integer> partitions) {
+        return Iterators.concat(Iterators.transform(
+                Partials.listFileNames(partial).iterator(),
+                name -> Iterators.concat(
+                        Iterators.transform(partitions.iterator(), scopes.getFile(queryId, name)::readPartition))));
+    }
+
+    /** Joins small extents, since each result becomes one message. */
     private static final class LocalFrames implements FrameStream {
+        private static final int MINIMUM_MESSAGE_BYTES = 128 << 10;
+
+        /** Bounds the disk reads between two messages, which the reader's timeout must allow for. */
+        private static final int MAXIMUM_EXTENT_COUNT = 32;
+
         private final Partial partial;
         private final Supplier<Iterator<ByteString>> frames;
 
@@ -134,7 +188,17 @@ public final class PartialFetcher {
 
         @Override
         public @Nullable ByteString readFrames() {
-            return frames.get().hasNext() ? frames.get().next() : null;
+            Iterator<ByteString> extents = frames.get();
+            if (!extents.hasNext()) {
+                return null;
+            }
+            ByteString message = extents.next();
+            for (int count = 1;
+                    count < MAXIMUM_EXTENT_COUNT && message.size() < MINIMUM_MESSAGE_BYTES && extents.hasNext();
+                    count++) {
+                message = message.concat(extents.next());
+            }
+            return message;
         }
 
         @Override

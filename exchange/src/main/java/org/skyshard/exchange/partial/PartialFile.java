@@ -4,42 +4,98 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.exchange.protocol.PartialIndex;
 
-/** A sealed partial result on the local disk. It is not synced: if the node restarts, its units rerun. */
-public record PartialFile(Path path, Map<Integer, List<Extent>> extentsByPartition) {
-    /** A whole number of frames. */
-    public record Extent(long offset, int length) {}
+/**
+ * A sealed partial result on the local disk: a file of frames, and beside it {@code NAME.index}, which is one frame
+ * with a {@link PartialIndex} as its body. Both outlast the process. Neither is synced, so a power loss can damage those that the
+ * operating system has not written back; their units then rerun. Every failure to read is CORRUPT_DATA.
+ */
+public record PartialFile(Path path, PartialIndex index) {
+    static final String INDEX_SUFFIX = ".index";
+    static final int FORMAT_VERSION = 1;
+
+    static Path getIndexPath(Path path) {
+        return path.resolveSibling(path.getFileName() + INDEX_SUFFIX);
+    }
+
+    static PartialFile openFile(Path path) {
+        try {
+            PartialIndex index = PartialIndex.parseFrom(
+                    FrameCodec.unwrapBody(ByteBuffer.wrap(Files.readAllBytes(getIndexPath(path)))));
+            if (index.getFormatVersion() != FORMAT_VERSION) {
+                throw new IOException("format version is " + index.getFormatVersion() + ", expected " + FORMAT_VERSION);
+            }
+            long byteCount = Files.size(path);
+            if (byteCount != index.getPartial().getByteCount()) {
+                throw new IOException("size is " + byteCount + ", expected "
+                        + index.getPartial().getByteCount());
+            }
+            return new PartialFile(path, index);
+        } catch (IOException e) {
+            throw createReadFailure(path, e);
+        }
+    }
+
+    void writeIndex() throws IOException {
+        Files.write(
+                getIndexPath(path),
+                FrameCodec.wrapBody(ByteBuffer.wrap(index.toByteArray())).toByteArray());
+    }
 
     /** Returns a partition's frames in the order in which they were written. */
     public Iterator<ByteString> readPartition(int partition) {
-        return extentsByPartition.getOrDefault(partition, List.of()).stream()
-                .map(this::readExtent)
+        return IntStream.range(findFirstExtent(partition), findFirstExtent(partition + 1))
+                .mapToObj(this::readExtent)
                 .iterator();
+    }
+
+    /** Returns the index of the first extent whose partition is at least {@code partition}. */
+    private int findFirstExtent(int partition) {
+        return -1
+                - Collections.binarySearch(
+                        index.getExtentPartitionsList(), partition, (value, key) -> value < key ? -1 : 1);
     }
 
     /** Checks every frame's checksum. A copy of a damaged file would pass its own checksum. */
     public void verifyFrames() {
-        for (int partition : extentsByPartition.keySet()) {
-            readPartition(partition).forEachRemaining(frames -> FrameCodec.verifyFrames(frames.asReadOnlyByteBuffer()));
+        for (int extent = 0; extent < index.getExtentOffsetsCount(); extent++) {
+            FrameCodec.verifyFrames(readExtent(extent).asReadOnlyByteBuffer());
         }
     }
 
-    private ByteString readExtent(Extent extent) {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            byte[] bytes = new byte[extent.length()];
-            file.seek(extent.offset());
-            file.readFully(bytes);
+    int estimateHeapBytes() {
+        return 512 + index.getPartial().getUnits().size() + 16 * index.getExtentOffsetsCount();
+    }
+
+    private ByteString readExtent(int extent) {
+        try (FileChannel file = DiskFiles.openChannel(path, IoClass.TEMPORARY, StandardOpenOption.READ)) {
+            byte[] bytes = new byte[index.getExtentLengths(extent)];
+            if (file.read(ByteBuffer.wrap(bytes), index.getExtentOffsets(extent)) != bytes.length) {
+                throw new EOFException("the file ends before extent " + extent);
+            }
             return UnsafeByteOperations.unsafeWrap(bytes);
-        } catch (EOFException e) {
-            throw new UncheckedIOException(new IOException(path + " is truncated", e));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw createReadFailure(path, e);
         }
+    }
+
+    private static SkyshardException createReadFailure(Path path, IOException cause) {
+        return new SkyshardException(
+                ErrorCode.CORRUPT_DATA,
+                "partial result " + path.getFileName() + " is missing or damaged: " + cause,
+                cause);
     }
 }

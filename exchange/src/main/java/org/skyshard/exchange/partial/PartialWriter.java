@@ -5,90 +5,156 @@ import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialIndex;
+import org.skyshard.executor.MemoryBudget;
 import org.skyshard.executor.OutputSink;
+import org.skyshard.executor.hash.KeyHashes;
 
 /**
  * Collects the payload of one partial result, in memory while it is small and then in a file. Thread-safe, but all
  * writes must have returned without an exception before {@link #seal}.
  *
- * <p>One thread at a time writes the file, since concurrent writes spin on its lock in the kernel. The others meanwhile
- * add their frames to the buffer, and wait only if it is full.
+ * <p>The buffer is written in the order of the partitions, so its size divided by their number is the size of a consumer's
+ * reads. One thread at a time writes the file, since concurrent writes spin on its lock in the kernel. The others meanwhile
+ * add their frames to the buffer, and wait only if it is full or the memory budget is exhausted.
  */
 public final class PartialWriter implements OutputSink, AutoCloseable {
-    private static final int BUFFER_BYTES = 1 << 20;
-    private static final int MAXIMUM_BUFFER_BYTES = 4 << 20;
+    /** An extent is read as one message. */
+    private static final int MAXIMUM_EXTENT_BYTES = 1 << 20;
+
+    private static final long BUFFER_BYTES_PER_PARTITION = 32 << 10;
+    private static final long MINIMUM_BUFFER_BYTES = 1 << 20;
+    private static final long MAXIMUM_BUFFER_BYTES = 256 << 20;
+
+    /** The room for further frames while one thread writes the file. */
+    private static final long OVERFLOW_BYTES = 3 << 20;
+
+    /** A smaller buffer stays in memory even if the budget is exhausted. */
+    private static final long GUARANTEED_BUFFER_BYTES = 32 << 10;
+
+    private static final int FRAME_OVERHEAD_BYTES = 160;
     private static final int STREAM_BUFFER_BYTES = 128 << 10;
 
+    private record Extent(int partition, long offset, int length) {}
+
     private final QueryScope scope;
+    private final MemoryBudget memory;
+    private final long bufferBytes;
+    private final boolean computesRowChecksum;
 
     // Guarded by this.
     private Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
-    private long bufferedByteCount;
+    private long reservedBytes;
+    private boolean exceedsBudget;
+    private long rowChecksum;
     private volatile long byteCount;
     private volatile long rowCount;
 
     // Guarded by fileLock, which is acquired before this.
     private final Lock fileLock = new ReentrantLock();
-    private final Map<Integer, List<PartialFile.Extent>> extents = new HashMap<>();
+    private final List<Extent> extents = new ArrayList<>();
     private @Nullable Path path;
-    private @Nullable OutputStream output;
+    private @Nullable OutputStream file;
     private long fileByteCount;
 
-    public PartialWriter(QueryScope scope) {
+    public PartialWriter(QueryScope scope, int partitionCount, boolean computesRowChecksum) {
         this.scope = scope;
+        this.memory = scope.getOutputMemory();
+        this.bufferBytes = Math.clamp(
+                Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, memory.getLimitBytes() / 4),
+                MINIMUM_BUFFER_BYTES,
+                MAXIMUM_BUFFER_BYTES);
+        this.computesRowChecksum = computesRowChecksum;
     }
 
     @Override
     public void write(int partition, Batch batch) {
-        if (batch.rowCount() == 0) {
-            return;
+        if (batch.rowCount() > 0) {
+            writeFrames(
+                    partition,
+                    FrameCodec.encodeFrame(batch),
+                    batch.rowCount(),
+                    computesRowChecksum ? computeRowChecksum(batch) : 0);
         }
-        long pendingBytes = bufferFrame(partition, FrameCodec.encodeFrame(batch), batch.rowCount());
-        if (pendingBytes > MAXIMUM_BUFFER_BYTES) {
+    }
+
+    private static long computeRowChecksum(Batch batch) {
+        long[] hashes = new long[batch.rowCount()];
+        KeyHashes.hashRows(batch.columns(), IntStream.range(0, hashes.length).toArray(), hashes.length, hashes);
+        // A row without columns has the hash 0.
+        return Arrays.stream(hashes).sum() + hashes.length;
+    }
+
+    void writeFrames(int partition, ByteString frames, int frameRowCount, long frameRowChecksum) {
+        boolean full;
+        boolean due;
+        synchronized (this) {
+            bufferedFrames.computeIfAbsent(partition, _ -> new ArrayList<>()).add(frames);
+            byteCount += frames.size();
+            rowCount += frameRowCount;
+            rowChecksum += frameRowChecksum;
+            long bytes = (long) frames.size() + FRAME_OVERHEAD_BYTES;
+            reservedBytes += bytes;
+            if (!memory.tryReserve(bytes)) {
+                memory.forceReserve(bytes);
+                exceedsBudget = reservedBytes > GUARANTEED_BUFFER_BYTES;
+            }
+            full = exceedsBudget || reservedBytes > bufferBytes + OVERFLOW_BYTES;
+            due = isFlushDue();
+        }
+        if (full) {
             fileLock.lock();
-        } else if (pendingBytes <= BUFFER_BYTES || !fileLock.tryLock()) {
+        } else if (!due || !fileLock.tryLock()) {
             return;
         }
         try {
-            writeFrames(takeFrames(BUFFER_BYTES));
+            if (isFlushDue()) {
+                drainBuffer(this::appendToFile);
+            }
         } finally {
             fileLock.unlock();
         }
     }
 
-    /** Returns the buffer's new size. */
-    private synchronized long bufferFrame(int partition, ByteString frame, int frameRowCount) {
-        bufferedFrames.computeIfAbsent(partition, _ -> new ArrayList<>()).add(frame);
-        byteCount += frame.size();
-        rowCount += frameRowCount;
-        bufferedByteCount += frame.size();
-        return bufferedByteCount;
+    private synchronized boolean isFlushDue() {
+        return exceedsBudget || reservedBytes > bufferBytes;
     }
 
-    /** Empties the buffer if it holds at least {@code minimumBytes}. */
-    private synchronized Map<Integer, List<ByteString>> takeFrames(long minimumBytes) {
-        if (bufferedByteCount < minimumBytes) {
-            return Map.of();
+    private void drainBuffer(Consumer<Map<Integer, List<ByteString>>> consumer) {
+        Map<Integer, List<ByteString>> frames;
+        long bytes;
+        synchronized (this) {
+            frames = bufferedFrames;
+            bytes = reservedBytes;
+            bufferedFrames = new TreeMap<>();
+            reservedBytes = 0;
+            exceedsBudget = false;
         }
-        Map<Integer, List<ByteString>> frames = bufferedFrames;
-        bufferedFrames = new TreeMap<>();
-        bufferedByteCount = 0;
-        return frames;
+        try {
+            consumer.accept(frames);
+        } finally {
+            memory.release(bytes);
+        }
     }
 
     public long getByteCount() {
@@ -99,22 +165,40 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         return rowCount;
     }
 
-    /** Returns the partial without its units. A payload above {@code inlineByteLimit} passes to the query's scope. */
-    public Partial.Builder seal(long inlineByteLimit) {
-        Partial.Builder partial = scope.createPartial().setRowCount(rowCount).setByteCount(byteCount);
+    /**
+     * Adds the payload and its counts to {@code partial}, which must have its units. A payload above {@code inlineByteLimit}
+     * passes to the query's scope.
+     */
+    public Partial.Builder seal(Partial.Builder partial, long inlineByteLimit) {
+        synchronized (this) {
+            partial.setRowCount(partial.getRowCount() + rowCount)
+                    .setRowChecksum(partial.getRowChecksum() + rowChecksum)
+                    .setByteCount(byteCount);
+        }
         fileLock.lock();
         try {
             if (path == null && byteCount <= Math.max(0, inlineByteLimit)) {
-                takeFrames(0)
-                        .forEach((partition, frames) ->
-                                partial.putInlinePartitions(partition, ByteString.copyFrom(frames)));
-                return partial;
+                drainBuffer(buffer -> buffer.forEach(
+                        (partition, frames) -> partial.putInlinePartitions(partition, ByteString.copyFrom(frames))));
+                return partial.setName(scope.createPartialName());
             }
-            writeFrames(takeFrames(0));
-            Objects.requireNonNull(output).close();
-            scope.addFile(partial, new PartialFile(Objects.requireNonNull(path), extents));
+            drainBuffer(this::appendToFile);
+            Objects.requireNonNull(file).close();
+            Path sealedPath = Objects.requireNonNull(path);
+            partial.setName(sealedPath.getFileName().toString())
+                    .setPartitionCount(listPartitions().getCardinality());
+            PartialIndex.Builder index = PartialIndex.newBuilder()
+                    .setFormatVersion(PartialFile.FORMAT_VERSION)
+                    .setPartial(partial);
+            extents.sort(Comparator.comparingInt(Extent::partition));
+            for (Extent extent : extents) {
+                index.addExtentPartitions(extent.partition())
+                        .addExtentOffsets(extent.offset())
+                        .addExtentLengths(extent.length());
+            }
+            scope.addFile(new PartialFile(sealedPath, index.build()));
             path = null;
-            return partial;
+            return scope.setHolder(partial);
         } catch (IOException e) {
             throw createWriteFailure(e);
         } finally {
@@ -122,36 +206,44 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         }
     }
 
-    private void writeFrames(Map<Integer, List<ByteString>> framesByPartition) {
+    /** Returns the non-empty partitions. Call it after the last write and before {@link #seal}. */
+    public synchronized RoaringBitmap listPartitions() {
+        RoaringBitmap partitions = new RoaringBitmap();
+        bufferedFrames.keySet().forEach(partitions::add);
+        extents.forEach(extent -> partitions.add(extent.partition()));
+        return partitions;
+    }
+
+    private void appendToFile(Map<Integer, List<ByteString>> framesByPartition) {
         try {
-            if (output == null) {
-                path = scope.createTemporaryPath();
-                output = new BufferedOutputStream(Files.newOutputStream(path), STREAM_BUFFER_BYTES);
+            if (file == null) {
+                path = scope.createPartialPath();
+                file = DiskFiles.newOutputStream(path, IoClass.TEMPORARY);
             }
+            // An idle writer holds no stream buffer.
+            OutputStream output = new BufferedOutputStream(file, STREAM_BUFFER_BYTES);
             for (Map.Entry<Integer, List<ByteString>> entry : framesByPartition.entrySet()) {
-                List<ByteString> frames = entry.getValue();
-                ByteString extent = ByteString.EMPTY;
-                for (int index = 0; index < frames.size(); index++) {
-                    extent = extent.concat(frames.get(index));
-                    // An extent is read as one message.
-                    if (extent.size() >= BUFFER_BYTES || index == frames.size() - 1) {
-                        writeExtent(entry.getKey(), extent, output);
-                        extent = ByteString.EMPTY;
-                    }
-                }
+                writeExtents(entry.getKey(), entry.getValue(), output);
             }
+            output.flush();
         } catch (IOException e) {
             throw createWriteFailure(e);
         }
     }
 
-    private void writeExtent(int partition, ByteString frames, OutputStream file) throws IOException {
-        scope.reserveDisk(frames.size());
-        extents.computeIfAbsent(partition, _ -> new ArrayList<>())
-                .add(new PartialFile.Extent(fileByteCount, frames.size()));
-        fileByteCount += frames.size();
-        // ByteString.writeTo would allocate a copy.
-        frames.newInput().transferTo(file);
+    private void writeExtents(int partition, List<ByteString> frames, OutputStream output) throws IOException {
+        ByteString extent = ByteString.EMPTY;
+        for (int index = 0; index < frames.size(); index++) {
+            extent = extent.concat(frames.get(index));
+            if (extent.size() >= MAXIMUM_EXTENT_BYTES || index == frames.size() - 1) {
+                scope.reserveDisk(extent.size());
+                extents.add(new Extent(partition, fileByteCount, extent.size()));
+                fileByteCount += extent.size();
+                // ByteString.writeTo would allocate a copy.
+                extent.newInput().transferTo(output);
+                extent = ByteString.EMPTY;
+            }
+        }
     }
 
     private SkyshardException createWriteFailure(IOException cause) {
@@ -164,11 +256,12 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     public void close() {
         fileLock.lock();
         try {
+            drainBuffer(_ -> {});
             if (path != null) {
-                QueryScope.deleteFile(path);
+                QueryScope.deleteTree(path);
                 scope.reserveDisk(-fileByteCount);
                 path = null;
-                Closeables.close(output, true);
+                Closeables.close(file, true);
             }
         } catch (IOException e) {
             throw createWriteFailure(e);

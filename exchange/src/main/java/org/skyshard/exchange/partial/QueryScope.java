@@ -1,13 +1,17 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -29,12 +33,20 @@ public final class QueryScope {
     boolean released;
 
     final String queryId;
-    final Map<String, PartialFile> files = new ConcurrentHashMap<>();
+    final boolean isJob;
+    volatile boolean hasSealedFiles;
+    private volatile boolean hasDirectory;
+    private final String series;
+    private final AtomicInteger partialCount = new AtomicInteger();
     private final QueryScopes owner;
     private final MemoryBudget memory;
+    private final MemoryBudget outputMemory;
     private final AtomicLong diskByteCount = new AtomicLong();
 
-    QueryScope(QueryScopes owner, String queryId, MemoryBudget memory) {
+    QueryScope(QueryScopes owner, String queryId, boolean isJob, MemoryBudget memory, MemoryBudget outputMemory) {
+        this.isJob = isJob;
+        this.series = owner.createSeries();
+        this.outputMemory = outputMemory;
         this.owner = owner;
         this.queryId = queryId;
         this.memory = memory;
@@ -42,6 +54,10 @@ public final class QueryScope {
 
     public MemoryBudget getMemory() {
         return memory;
+    }
+
+    MemoryBudget getOutputMemory() {
+        return outputMemory;
     }
 
     public Path createTemporaryPath() {
@@ -67,28 +83,86 @@ public final class QueryScope {
         }
     }
 
-    Partial.Builder createPartial() {
-        return Partial.newBuilder().setName(owner.createPartialName());
+    String createPartialName() {
+        return Partials.createName(series, partialCount.incrementAndGet());
     }
 
-    void addFile(Partial.Builder partial, PartialFile file) {
-        files.put(partial.getName(), file);
+    private Path getDirectory() {
+        return owner.getRootDirectory(isJob).resolve(queryId);
+    }
+
+    Path createPartialPath() throws IOException {
+        hasDirectory = true;
+        return Files.createDirectories(getDirectory()).resolve(createPartialName());
+    }
+
+    void addFile(PartialFile file) throws IOException {
+        file.writeIndex();
+        owner.openFiles.put(file.path(), file);
+        hasSealedFiles = true;
+    }
+
+    /** Takes over the sealed files of an earlier process, and deletes its unsealed ones. */
+    void restoreFiles() {
+        hasDirectory = true;
+        hasSealedFiles = true;
+        try {
+            for (Path path : MoreFiles.listFiles(getDirectory())) {
+                if (Files.exists(PartialFile.getIndexPath(path))) {
+                    diskByteCount.addAndGet(Files.size(path));
+                } else if (!path.toString().endsWith(PartialFile.INDEX_SUFFIX)) {
+                    deleteTree(path);
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot list the partial results of query {}", queryId, e);
+        }
+    }
+
+    PartialFile getFile(String name) {
+        return owner.openFiles.get(getDirectory().resolve(name), PartialFile::openFile);
+    }
+
+    /** Returns the part of {@code partial} whose files exist and pass {@code verification}, or the default instance. */
+    public Partial selectIntactFiles(Partial partial, Consumer<PartialFile> verification) {
+        List<Partial> intact = new ArrayList<>();
+        for (String name : Partials.listFileNames(partial)) {
+            try {
+                PartialFile file = PartialFile.openFile(getDirectory().resolve(name));
+                verification.accept(file);
+                intact.add(file.index().getPartial());
+            } catch (SkyshardException e) {
+                if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+                    throw e;
+                }
+                LOG.warn("query {} has lost partial result {}: {}", queryId, name, e.getMessage());
+            }
+        }
+        return intact.stream()
+                .reduce(Partials::mergePartials)
+                .map(merged -> setHolder(merged.toBuilder()).build())
+                .orElse(Partial.getDefaultInstance());
+    }
+
+    Partial.Builder setHolder(Partial.Builder partial) {
         NodeInfo holder = owner.runtime.getLocalNode();
-        partial.setHolderId(owner.nodeId)
+        return partial.setHolderId(owner.nodeId)
                 .setHolderIncarnation(holder.incarnation())
-                .setHolderAddress(holder.getAddress())
-                .setPartitionCount(file.extentsByPartition().size());
+                .setHolderAddress(holder.getAddress());
     }
 
     /** Frees everything, including memory that a failed operator did not release. Requires that no task runs. */
     void close() {
-        files.values().forEach(file -> deleteFile(file.path()));
+        if (hasDirectory) {
+            deleteTree(getDirectory());
+        }
+        outputMemory.release(outputMemory.getReservedBytes());
         memory.release(memory.getReservedBytes());
     }
 
-    static void deleteFile(Path path) {
+    static void deleteTree(Path path) {
         try {
-            Files.deleteIfExists(path);
+            LocalFileStore.deleteTree(path);
         } catch (IOException e) {
             LOG.warn("cannot delete {}", path, e);
         }

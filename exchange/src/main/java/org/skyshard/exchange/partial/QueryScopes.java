@@ -1,38 +1,55 @@
 package org.skyshard.exchange.partial;
 
-import com.google.common.primitives.Ints;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.exchange.protocol.PartialOrBuilder;
+import org.skyshard.exchange.protocol.JobIdList;
+import org.skyshard.exchange.protocol.JobStateServiceGrpc;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.executor.MemoryBudget;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The queries that hold resources on this node. A scope lives while it has tasks, and then until its owner releases it
- * or stops renewing its lease. Requests from an older epoch than a scope has seen are refused. Thread-safe.
+ * or stops renewing its lease. The scope of a job outlasts its lease, until a coordinator confirms that the job has ended. Scopes
+ * with files are restored at startup.
+ *
+ * <p>Requests from an older epoch than a scope has seen are refused. Thread-safe.
  */
 public final class QueryScopes {
-    /** Long enough for another coordinator to take a job over and renew it. */
+    private static final Logger LOG = LoggerFactory.getLogger(QueryScopes.class);
+
     public static final Duration LEASE_DURATION = Duration.ofMinutes(2);
 
     final NodeRuntime runtime;
     final String nodeId;
     final FileStore fileStore;
     final long diskQuotaBytes;
+    final Cache<Path, PartialFile> openFiles;
     private final MemoryBudget scanMemory;
     private final MemoryBudget interactiveMemory;
-    private final AtomicLong partialCount = new AtomicLong();
+
+    /** The buffers of {@link PartialWriter}s of scans. */
+    private final MemoryBudget outputMemory;
+
+    private final AtomicLong seriesCount = new AtomicLong();
     private final Map<String, QueryScope> scopes = new HashMap<>();
 
     public QueryScopes(NodeRuntime runtime) {
@@ -44,6 +61,45 @@ public final class QueryScopes {
         this.scanMemory = new MemoryBudget(
                 configuration.settings().getBytes("query.scan_memory", configuration.memoryBytes() * 2 / 5), null);
         this.interactiveMemory = new MemoryBudget(configuration.memoryBytes() / 10, null);
+        this.outputMemory = new MemoryBudget(configuration.memoryBytes() / 16, null);
+        this.openFiles = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterAccess(LEASE_DURATION)
+                .maximumWeight(configuration.memoryBytes() / 64)
+                .<Path, PartialFile>weigher((_, file) -> file.estimateHeapBytes())
+                .build();
+        restoreScopes(true);
+        restoreScopes(false);
+    }
+
+    Path getRootDirectory(boolean isJob) {
+        return runtime.getConfiguration().dataDirectory().resolve(isJob ? "partials/async" : "partials/sync");
+    }
+
+    private void restoreScopes(boolean isJob) {
+        for (String queryId :
+                Objects.requireNonNullElse(getRootDirectory(isJob).toFile().list(), new String[0])) {
+            QueryScope scope = createScope(queryId, isJob, false);
+            scope.restoreFiles();
+            // A job may have ended while this node was down.
+            scope.renewalNanos = System.nanoTime() - (isJob ? LEASE_DURATION.toNanos() : 0);
+        }
+    }
+
+    private QueryScope createScope(String queryId, boolean isJob, boolean interactive) {
+        QueryScope scope = new QueryScope(
+                this,
+                queryId,
+                isJob,
+                createShare(interactive ? interactiveMemory : scanMemory),
+                createShare(interactive ? interactiveMemory : outputMemory));
+        scopes.put(queryId, scope);
+        return scope;
+    }
+
+    /** No query can take all the memory. */
+    private static MemoryBudget createShare(MemoryBudget memory) {
+        return new MemoryBudget(memory.getLimitBytes() * 2 / 3, memory);
     }
 
     /** Adds a task, identified by the action that cancels it, and cancels the tasks of older epochs. */
@@ -53,10 +109,7 @@ public final class QueryScopes {
         synchronized (this) {
             scope = scopes.get(query.getId());
             if (scope == null) {
-                MemoryBudget memory = interactive ? interactiveMemory : scanMemory;
-                // No query can take all the memory.
-                scope = new QueryScope(this, query.getId(), new MemoryBudget(memory.getLimitBytes() * 2 / 3, memory));
-                scopes.put(query.getId(), scope);
+                scope = createScope(query.getId(), query.getEpoch() > 0, interactive);
             }
             if (query.getEpoch() < scope.epoch) {
                 throw new SkyshardException(
@@ -80,7 +133,7 @@ public final class QueryScopes {
         synchronized (this) {
             scope.taskCancellations.remove(cancellation);
             scope.renewalNanos = System.nanoTime();
-            removed = (scope.released || scope.files.isEmpty()) && removeIfWithoutTasks(scope);
+            removed = (scope.released || !scope.hasSealedFiles) && removeIfWithoutTasks(scope);
         }
         if (removed) {
             scope.close();
@@ -111,36 +164,63 @@ public final class QueryScopes {
     }
 
     public void removeExpiredScopes() {
-        List<QueryScope> expired = new ArrayList<>();
+        List<String> jobIds = listExpiredScopes().stream()
+                .filter(scope -> scope.isJob)
+                .map(scope -> scope.queryId)
+                .toList();
+        Set<String> endedIds = jobIds.isEmpty() ? Set.of() : selectEndedJobs(jobIds);
+        List<QueryScope> removed;
         synchronized (this) {
-            for (QueryScope scope : List.copyOf(scopes.values())) {
-                if (System.nanoTime() - scope.renewalNanos > LEASE_DURATION.toNanos() && removeIfWithoutTasks(scope)) {
-                    expired.add(scope);
-                }
-            }
+            removed = listExpiredScopes().stream()
+                    .filter(scope -> (!scope.isJob || endedIds.contains(scope.queryId)) && removeIfWithoutTasks(scope))
+                    .toList();
         }
-        expired.forEach(QueryScope::close);
+        removed.forEach(QueryScope::close);
+        openFiles.cleanUp();
+    }
+
+    private synchronized List<QueryScope> listExpiredScopes() {
+        return scopes.values().stream()
+                .filter(scope -> scope.taskCancellations.isEmpty()
+                        && System.nanoTime() - scope.renewalNanos > LEASE_DURATION.toNanos())
+                .toList();
+    }
+
+    /** Returns no job during an outage of the coordinators or the metadata quorum. */
+    private Set<String> selectEndedJobs(List<String> jobIds) {
+        try {
+            List<NodeInfo> coordinators = runtime.getMembership().getCoordinators();
+            if (coordinators.isEmpty()) {
+                return Set.of();
+            }
+            NodeInfo coordinator = coordinators.get(ThreadLocalRandom.current().nextInt(coordinators.size()));
+            return Set.copyOf(RpcErrors.invokeCall(() -> JobStateServiceGrpc.newBlockingStub(
+                                    runtime.getChannels().getChannel(coordinator, Lane.BULK))
+                            .withDeadlineAfter(Duration.ofSeconds(20))
+                            .selectEndedJobs(
+                                    JobIdList.newBuilder().addAllIds(jobIds).build()))
+                    .getIdsList());
+        } catch (SkyshardException e) {
+            LOG.info(
+                    "keeping the partial results of {} jobs whose state is unknown: {}", jobIds.size(), e.getMessage());
+            return Set.of();
+        }
     }
 
     private boolean removeIfWithoutTasks(QueryScope scope) {
         return scope.taskCancellations.isEmpty() && scopes.remove(scope.queryId, scope);
     }
 
-    public synchronized PartialFile getFile(String queryId, String name) {
-        QueryScope scope = scopes.get(queryId);
-        PartialFile file = scope == null ? null : scope.files.get(name);
-        if (file == null) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, nodeId + " does not hold partial result " + name);
+    /** Fails with CORRUPT_DATA if the file is missing. */
+    public PartialFile getFile(String queryId, String name) {
+        QueryScope scope;
+        synchronized (this) {
+            scope = scopes.get(queryId);
         }
-        return file;
-    }
-
-    /** Returns the non-empty partitions of a partial that this node has sealed. */
-    public RoaringBitmap listPartitions(String queryId, PartialOrBuilder partial) {
-        Set<Integer> partitions = partial.getHolderId().isEmpty()
-                ? partial.getInlinePartitionsMap().keySet()
-                : getFile(queryId, partial.getName()).extentsByPartition().keySet();
-        return RoaringBitmap.bitmapOfUnordered(Ints.toArray(partitions));
+        if (scope == null) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, nodeId + " does not hold partial result " + name);
+        }
+        return scope.getFile(name);
     }
 
     public synchronized int getScopeCount() {
@@ -148,10 +228,10 @@ public final class QueryScopes {
     }
 
     public long getReservedMemoryBytes() {
-        return scanMemory.getReservedBytes() + interactiveMemory.getReservedBytes();
+        return scanMemory.getReservedBytes() + interactiveMemory.getReservedBytes() + outputMemory.getReservedBytes();
     }
 
-    String createPartialName() {
-        return Long.toUnsignedString(runtime.getLocalNode().incarnation(), 36) + "-" + partialCount.incrementAndGet();
+    String createSeries() {
+        return Long.toUnsignedString(runtime.getLocalNode().incarnation(), 36) + "-" + seriesCount.incrementAndGet();
     }
 }

@@ -1,8 +1,10 @@
 package org.skyshard.exchange.task;
 
+import com.google.common.base.Throwables;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,9 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.PartialWriter;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.partial.QueryScope;
+import org.skyshard.exchange.partial.RetryPolicy;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
@@ -23,6 +27,7 @@ import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.FragmentContext;
 import org.skyshard.executor.MemoryBudget;
 import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.Stage;
 import org.slf4j.Logger;
@@ -44,6 +49,9 @@ public final class RunningTask implements FragmentContext {
     private final Consumer<TaskEvent> listener;
     private final Runnable fencing = this::stopSupersededTask;
     private final QueryScope scope;
+    private final SealInterval sealInterval;
+    private final AtomicBoolean holdsIsolationPermit = new AtomicBoolean();
+    private volatile boolean started;
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
     private volatile boolean scanning;
@@ -61,6 +69,10 @@ public final class RunningTask implements FragmentContext {
         this.stage = PlanCodec.parseStage(request.getStage());
         this.listener = listener;
         this.inlineByteLimit = request.getInlineByteLimit();
+        this.sealInterval = new SealInterval(
+                request,
+                stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL
+                        || stage.getRoot().getSort().getPartial());
         this.scope = executor.scopes.addTask(request.getQuery(), request.getInteractive(), fencing);
     }
 
@@ -78,7 +90,31 @@ public final class RunningTask implements FragmentContext {
     }
 
     public PartialWriter createWriter() {
-        return new PartialWriter(scope);
+        return new PartialWriter(scope, stage.getOutput().getPartitionCount(), request.getComputesRowChecksum());
+    }
+
+    /** Returns how long a scan should fold chunks into one partial. */
+    public long getSealIntervalNanos() {
+        return sealInterval.getNanos();
+    }
+
+    /** Waits until no other isolated task runs, and tells the owner that a crash would now be this task's. */
+    void beginIsolatedRun() {
+        executor.isolationPermit.acquireUninterruptibly();
+        holdsIsolationPermit.set(true);
+        started = true;
+        sendEvent(TaskEvent.newBuilder());
+    }
+
+    private void endIsolatedRun() {
+        if (holdsIsolationPermit.getAndSet(false)) {
+            executor.isolationPermit.release();
+        }
+    }
+
+    void runMaintenance() {
+        stop(TaskEvent.newBuilder()
+                .setMaintained(new MaintenanceRunner(this, scope, executor.getFetcher()).maintainPartials()));
     }
 
     public void sendPartial(PartialWriter writer, RoaringBitmap units, long executionNanos) {
@@ -91,18 +127,19 @@ public final class RunningTask implements FragmentContext {
     }
 
     private TaskEvent.Builder createPartialEvent(PartialWriter writer, RoaringBitmap units, long executionNanos) {
+        endIsolatedRun();
+        sealInterval.recordPartial(units.getCardinality(), writer.getByteCount(), System.nanoTime() - startNanos);
         long limit;
         synchronized (this) {
-            limit = inlineByteLimit;
-            inlineByteLimit -= writer.getByteCount() <= limit ? writer.getByteCount() : 0;
+            limit = inlineByteLimit - Partials.INLINE_OVERHEAD_BYTES;
+            inlineByteLimit = writer.getByteCount() <= limit ? limit - writer.getByteCount() : inlineByteLimit;
         }
         Partial.Builder partial =
-                writer.seal(limit).setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
+                Partial.newBuilder().setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
         if (stage.getOutput().hasRouting()) {
-            partial.setRoutedChunks(UnitSets.encode(
-                    executor.scopes.listPartitions(request.getQuery().getId(), partial)));
+            partial.setRoutedChunks(UnitSets.encode(writer.listPartitions()));
         }
-        return TaskEvent.newBuilder().setPartial(partial);
+        return TaskEvent.newBuilder().setPartial(writer.seal(partial, limit));
     }
 
     /** Gives units back to the owner, with a failure if they cannot run here. */
@@ -135,8 +172,12 @@ public final class RunningTask implements FragmentContext {
         reportFailure(failure);
         stop(
                 failure instanceof UnreadablePartialException unreadable
-                        ? TaskEvent.newBuilder().setUnreadablePartial(unreadable.getPartialName())
-                        : TaskEvent.newBuilder().setFailure(Failures.toMessage(failure)));
+                        ? TaskEvent.newBuilder()
+                                .setUnreadablePartial(unreadable.getPartialName())
+                                .setUnreadableCause(Failures.toMessage(unreadable.getReadFailure()))
+                        : TaskEvent.newBuilder()
+                                .setFailure(Failures.toMessage(failure))
+                                .setHeapExhausted(Throwables.getRootCause(failure) instanceof OutOfMemoryError));
     }
 
     private void reportFailure(SkyshardException failure) {
@@ -161,6 +202,7 @@ public final class RunningTask implements FragmentContext {
 
     public void finish(boolean requestsChunks) {
         stop(TaskEvent.newBuilder().setRequestsChunks(requestsChunks));
+        endIsolatedRun();
         executor.removeTask(this);
         executor.scopes.removeTask(scope, fencing);
     }
@@ -242,7 +284,8 @@ public final class RunningTask implements FragmentContext {
                 event.setBacklogNanos(backlog.getAsLong());
             }
             long progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
-            listener.accept(event.setProgressCount(progressCount).build());
+            listener.accept(
+                    event.setProgressCount(progressCount).setStarted(started).build());
         }
     }
 
@@ -297,8 +340,13 @@ public final class RunningTask implements FragmentContext {
         if (input.getRouted() && input.getPartialsCount() > 0) {
             return executor.getFetcher().openRoutedInput(request.getQuery().getId(), input.getPartials(0));
         }
+        // A thread of a convoy must not wait for a node.
         return executor.getFetcher()
-                .openInput(request.getQuery().getId(), input.getPartialsList(), partition, request.getStageTaskCount());
+                .openInput(
+                        request,
+                        stageId,
+                        partition,
+                        new RetryPolicy(scanning ? 0 : request.getInputTimeoutNanos(), this::checkCancelled));
     }
 
     @Override

@@ -1,25 +1,63 @@
 package org.skyshard.exchange.task;
 
 import java.util.concurrent.TimeUnit;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.TaskRequest;
 
 /**
- * How long a scan folds chunks into one partial. Sealing bounds the work that a failure repeats. The owner holds and
- * checkpoints every partial, so the interval grows with the task's age and, beyond 200 tasks, with the number of tasks.
+ * How long a scan folds chunks into one partial. A failure repeats the unsealed work, so the interval is a share of the
+ * query's expected duration. A task then has about the same number of partials whatever that duration is. Thread-safe.
  */
 public final class SealInterval {
-    private static final long MINIMUM_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int MINIMUM_AGE_PER_INTERVAL = 4;
-    private static final int MAXIMUM_AGE_PER_INTERVAL = 20;
-    private static final int UNSCALED_TASK_COUNT = 200;
+    private static final double DURATION_SHARE = 0.015;
+    private static final long MAXIMUM_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final long MINIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private SealInterval() {}
+    /** Bounds the rate at which one query's partials reach its owner. */
+    private static final long MINIMUM_NANOS_PER_TASK = TimeUnit.MILLISECONDS.toNanos(15);
 
-    public static long computeNanos(TaskRequest request, long taskAgeNanos) {
-        int agePerInterval = Math.clamp(
-                MAXIMUM_AGE_PER_INTERVAL * UNSCALED_TASK_COUNT / Math.max(1, request.getStageTaskCount()),
-                MINIMUM_AGE_PER_INTERVAL,
-                MAXIMUM_AGE_PER_INTERVAL);
-        return Math.max(MINIMUM_NANOS, taskAgeNanos / agePerInterval);
+    /** A shorter query is cheap to repeat, and seals only to report its progress. */
+    private static final long SHORT_QUERY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final long SHORT_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Each partial repeats the groups of an aggregate, so a large state is sealed less often, down to the larger share. */
+    private static final long NANOS_PER_STATE_BYTE = 2000;
+
+    private static final double LARGE_STATE_DURATION_SHARE = 0.04;
+
+    private final long elapsedNanos;
+    private final long minimumNanos;
+    private final int unitCount;
+    private final boolean foldsState;
+    private long sealedUnitCount;
+    private volatile long nanos;
+
+    /** {@code foldsState} is true if the stage's output does not grow in proportion to its input. */
+    public SealInterval(TaskRequest request, boolean foldsState) {
+        this.elapsedNanos = request.getElapsedNanos();
+        this.minimumNanos =
+                Math.clamp(request.getStageTaskCount() * MINIMUM_NANOS_PER_TASK, MINIMUM_NANOS, MAXIMUM_NANOS);
+        this.unitCount = UnitSets.decode(request.getUnits()).getCardinality();
+        this.foldsState = foldsState;
+        this.nanos = computeNanos(elapsedNanos, 0);
+    }
+
+    public synchronized void recordPartial(int partialUnitCount, long byteCount, long taskAgeNanos) {
+        sealedUnitCount += partialUnitCount;
+        nanos = computeNanos(
+                elapsedNanos + taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
+    }
+
+    public long getNanos() {
+        return nanos;
+    }
+
+    private long computeNanos(long durationNanos, long stateBytes) {
+        long intervalNanos = durationNanos < SHORT_QUERY_NANOS
+                ? SHORT_QUERY_INTERVAL_NANOS
+                : Math.clamp(stateBytes * NANOS_PER_STATE_BYTE, (long) (durationNanos * DURATION_SHARE), (long)
+                        (durationNanos * LARGE_STATE_DURATION_SHARE));
+        return Math.clamp(intervalNanos, minimumNanos, MAXIMUM_NANOS);
     }
 }

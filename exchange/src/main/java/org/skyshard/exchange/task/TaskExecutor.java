@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ public final class TaskExecutor implements AutoCloseable {
     final LongAdder scanProgressCount = new LongAdder();
 
     final LongAdder otherProgressCount = new LongAdder();
+    final Semaphore isolationPermit = new Semaphore(1, true);
+
+    private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
@@ -57,6 +61,7 @@ public final class TaskExecutor implements AutoCloseable {
         int coreCount = runtime.getConfiguration().coreCount();
         this.scopes = new QueryScopes(runtime);
         this.tables = tables;
+        this.inputBuffers = new InputBuffers(runtime.getConfiguration().memoryBytes() / 4);
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(runtime, scopes);
         // Each concurrent unit needs a useful share of the query's memory.
@@ -90,17 +95,30 @@ public final class TaskExecutor implements AutoCloseable {
             return () -> {};
         }
         tasks.add(task);
-        (request.getInteractive() ? interactiveThreads : stageThreads).execute(() -> runTask(task));
+        (request.getInteractive() ? interactiveThreads : stageThreads)
+                .execute(request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task));
         return task::cancel;
+    }
+
+    private static void runMaintenance(RunningTask task) {
+        try {
+            task.runMaintenance();
+        } catch (RuntimeException | Error e) {
+            task.fail(e);
+        }
+        task.finish(false);
     }
 
     private void runTask(RunningTask task) {
         Stage stage = task.getStage();
         Fragment fragment = null;
         try {
+            if (task.getRequest().getIsolated()) {
+                task.beginIsolatedRun();
+            }
             task.checkCancelled();
             fragment = Fragments.compile(stage, task);
-            fragment.prepare();
+            inputBuffers.runWithBuffers(task, false, fragment::prepare);
             if (stage.getKind() == Stage.Kind.CHUNKS) {
                 task.beginScan();
                 chunkRunner.runTask(task, fragment);
@@ -129,7 +147,7 @@ public final class TaskExecutor implements AutoCloseable {
         CompletableFuture.allOf(otherThreads).join();
     }
 
-    private static void runRemainingUnits(RunningTask task, Fragment fragment, PrimitiveIterator.OfInt units) {
+    private void runRemainingUnits(RunningTask task, Fragment fragment, PrimitiveIterator.OfInt units) {
         while (!task.isStopped()) {
             int unit;
             synchronized (units) {
@@ -138,15 +156,21 @@ public final class TaskExecutor implements AutoCloseable {
                 }
                 unit = units.nextInt();
             }
-            long startNanos = System.nanoTime();
-            try (PartialWriter writer = task.createWriter();
-                    FragmentInstance instance = fragment.createInstance(writer)) {
-                instance.executeUnit(unit);
-                instance.flush();
-                task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
+            try {
+                inputBuffers.runWithBuffers(task, true, () -> runUnit(task, fragment, unit));
             } catch (RuntimeException | Error e) {
                 task.fail(e);
             }
+        }
+    }
+
+    private static void runUnit(RunningTask task, Fragment fragment, int unit) {
+        long startNanos = System.nanoTime();
+        try (PartialWriter writer = task.createWriter();
+                FragmentInstance instance = fragment.createInstance(writer)) {
+            instance.executeUnit(unit);
+            instance.flush();
+            task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
         }
     }
 

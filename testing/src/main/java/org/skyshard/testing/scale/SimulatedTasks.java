@@ -19,6 +19,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
@@ -97,7 +98,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     private Partial createPartial(TaskRequest request, SyntheticOutput output, int[] chunks, long inlineByteLimit) {
         ByteString frames = output.createFrames(chunks);
         Partial.Builder partial = Partial.newBuilder()
-                .setName(Long.toUnsignedString(node.incarnation(), 36) + "-" + partialCount.incrementAndGet())
+                .setName(Long.toUnsignedString(node.incarnation(), 36) + "." + partialCount.incrementAndGet())
                 .setUnits(UnitSets.encode(RoaringBitmap.bitmapOf(chunks)))
                 .setRowCount(output.getRowCount(chunks))
                 .setByteCount(frames.size())
@@ -119,16 +120,17 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     public void readPartials(ReadPartialsRequest request, StreamObserver<Frames> observer) {
         Map<String, ByteString> framesByName = fleet.storedFrames.getOrDefault(request.getQueryId(), Map.of());
         for (int index = 0; index < request.getPartialsCount(); index++) {
-            String name = request.getPartials(index).getName();
-            ByteString frames = framesByName.get(name);
+            List<String> names = Partials.listFileNames(request.getPartials(index));
             Frames.Builder message = Frames.newBuilder().setPartialIndex(index);
-            if (frames == null) {
-                observer.onNext(message.setFailure(Failures.toMessage(
-                                new SkyshardException(ErrorCode.UNAVAILABLE, "no worker holds partial result " + name)))
+            if (!framesByName.keySet().containsAll(names)) {
+                observer.onNext(message.setFailure(Failures.toMessage(new SkyshardException(
+                                ErrorCode.UNAVAILABLE, "no worker holds partial results " + names)))
                         .build());
                 break;
             }
-            observer.onNext(message.setData(frames).build());
+            observer.onNext(message.setData(ByteString.copyFrom(
+                            names.stream().map(framesByName::get).toList()))
+                    .build());
         }
         observer.onCompleted();
     }
@@ -148,6 +150,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         int[] chunks;
         private final TaskRequest request;
         private final SyntheticOutput output;
+        private final SealInterval sealInterval;
         private final long startNanos = System.nanoTime();
         private long sealNanos = startNanos;
         private long eventNanos = startNanos;
@@ -157,6 +160,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         ScanTask(TaskRequest request, ServerCallStreamObserver<TaskEvent> call) {
             this.request = request;
             this.call = call;
+            sealInterval = new SealInterval(request, false);
             chunks = UnitSets.decode(request.getUnits()).toArray();
             output = fleet.getScanOutput(request.getStage());
             inlineByteLimit = request.getInlineByteLimit();
@@ -192,12 +196,11 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             long nanos = System.nanoTime();
             int scannedCount = countScannedChunks(nanos);
             boolean finished = scannedCount == chunks.length;
-            if (finished
-                    || (scannedCount > sealedCount
-                            && nanos - sealNanos > SealInterval.computeNanos(request, nanos - startNanos))) {
+            if (finished || (scannedCount > sealedCount && nanos - sealNanos > sealInterval.getNanos())) {
                 Partial partial = createPartial(
                         request, output, Arrays.copyOfRange(chunks, sealedCount, scannedCount), inlineByteLimit);
                 inlineByteLimit -= partial.getHolderId().isEmpty() ? partial.getByteCount() : 0;
+                sealInterval.recordPartial(scannedCount - sealedCount, partial.getByteCount(), nanos - startNanos);
                 sealedCount = scannedCount;
                 sealNanos = nanos;
                 sendEvent("partials", TaskEvent.newBuilder().setPartial(partial));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,41 @@ public final class FaultCommand {
                     Fault.Kind.EXTERNAL, List.of(), startMicros, clock.getMicros() - ErrorChecker.RECOVERY_MICROS, ""));
         });
         return checkRecord(directory, false);
+    }
+
+    @Command(name = "repeated-work", description = "Measure the work that each kind of fault repeats late in six jobs.")
+    int measureRepeatedWork(
+            @Option(names = "--dir", required = true) Path directory,
+            @Option(names = "--objects", defaultValue = "100000") long objectCount,
+            @Option(names = "--chunk-size", defaultValue = "600000") long chunkBytes,
+            @Option(names = "--outage-seconds", defaultValue = "600") int outageSeconds,
+            @Option(
+                            names = "--scenarios",
+                            split = ",",
+                            description = "Any of ${COMPLETION-CANDIDATES}; all by default.")
+                    List<RepeatedWorkRun.Scenario> scenarios,
+            @Option(
+                            names = "--set",
+                            defaultValue = "scan.bytes_per_second=400k",
+                            description = "A setting for all nodes.")
+                    Map<String, String> settings)
+            throws IOException {
+        int violationCount = 0;
+        try (RepeatedWorkRun run = new RepeatedWorkRun(
+                directory.toAbsolutePath(), objectCount, chunkBytes, Duration.ofSeconds(outageSeconds), settings)) {
+            RepeatedWorkRun.Measurement baseline = run.measureScenario(RepeatedWorkRun.Scenario.NONE);
+            System.out.println(baseline);
+            for (RepeatedWorkRun.Scenario scenario :
+                    scenarios != null ? scenarios : EnumSet.complementOf(EnumSet.of(RepeatedWorkRun.Scenario.NONE))) {
+                RepeatedWorkRun.Measurement measurement = run.measureScenario(scenario);
+                String violation = !measurement.answers().equals(baseline.answers())
+                        ? "WRONG_ANSWER "
+                        : measurement.repeatedPercent() > measurement.getLimitPercent() ? "REPEATED_WORK " : "";
+                violationCount += violation.isEmpty() ? 0 : 1;
+                System.out.println(violation + measurement);
+            }
+        }
+        return violationCount == 0 ? 0 : 1;
     }
 
     @Command(name = "check", description = "Check a record.")

@@ -86,11 +86,14 @@ public final class ConvoyScheduler implements AutoCloseable {
             List<Convoy> releaseConvoys = convoys.values().stream()
                     .filter(convoy -> convoy.key.manifestHash().equals(request.getManifestHash()))
                     .toList();
-            releaseConvoys.forEach(
-                    convoy -> chunks.or(convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos())));
-            boolean lasting = releaseConvoys.stream()
-                    .anyMatch(convoy ->
-                            Backlogs.isLasting(convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos()));
+            releaseConvoys.forEach(convoy -> chunks.or(
+                    request.getForced()
+                            ? candidates
+                            : convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos())));
+            boolean lasting = !request.getForced()
+                    && releaseConvoys.stream()
+                            .anyMatch(convoy -> Backlogs.isLasting(
+                                    convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos()));
             for (Convoy convoy : releaseConvoys) {
                 for (ScanTask task : List.copyOf(convoy.tasks)) {
                     yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId(), lasting);

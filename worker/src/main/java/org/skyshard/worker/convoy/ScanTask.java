@@ -4,7 +4,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.task.RunningTask;
-import org.skyshard.exchange.task.SealInterval;
 import org.skyshard.executor.Fragment;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
@@ -28,7 +27,7 @@ final class ScanTask {
     Convoy convoy;
 
     final TaskCost cost = new TaskCost();
-    private final long startNanos = System.nanoTime();
+
     private @Nullable OpenPartial openPartial;
     private long earlierPartialBytes;
 
@@ -57,8 +56,7 @@ final class ScanTask {
     }
 
     boolean isSealDue(OpenPartial partial) {
-        long nanos = System.nanoTime();
-        return nanos - partial.openNanos > SealInterval.computeNanos(running.getRequest(), nanos - startNanos)
+        return System.nanoTime() - partial.openNanos > running.getSealIntervalNanos()
                 || partial.writer.getByteCount() > getPartialByteLimit()
                 || stage.hasRowLimit();
     }

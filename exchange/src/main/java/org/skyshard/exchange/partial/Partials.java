@@ -1,0 +1,57 @@
+package org.skyshard.exchange.partial;
+
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.Partial;
+
+/**
+ * Combines the descriptions of partial files. One process names the files of one query {@code SERIES.NUMBER}, so a single
+ * {@link Partial} can list any number of them as a compressed set.
+ */
+public final class Partials {
+    /** The heap that an inline partial occupies on its owner, apart from its payload. */
+    public static final int INLINE_OVERHEAD_BYTES = 512;
+
+    private Partials() {}
+
+    static String createName(String series, int number) {
+        return series + "." + number;
+    }
+
+    public static String getSeries(Partial partial) {
+        return partial.getName().substring(0, partial.getName().lastIndexOf('.'));
+    }
+
+    private static RoaringBitmap getFileNumbers(Partial partial) {
+        String name = partial.getName();
+        return partial.getFileNumbers().isEmpty()
+                ? RoaringBitmap.bitmapOf(Integer.parseInt(name.substring(name.lastIndexOf('.') + 1)))
+                : UnitSets.decode(partial.getFileNumbers());
+    }
+
+    /** Returns the names of the files whose concatenation is the payload. */
+    public static List<String> listFileNames(Partial partial) {
+        String series = getSeries(partial);
+        return getFileNumbers(partial).stream()
+                .mapToObj(number -> createName(series, number))
+                .toList();
+    }
+
+    /** Returns the union of two partials of one series and stage, under the name of {@code first}. */
+    public static Partial mergePartials(Partial first, Partial second) {
+        RoaringBitmap numbers = RoaringBitmap.or(getFileNumbers(first), getFileNumbers(second));
+        RoaringBitmap units = RoaringBitmap.or(UnitSets.decode(first.getUnits()), UnitSets.decode(second.getUnits()));
+        numbers.runOptimize();
+        return first.toBuilder()
+                .setFileNumbers(UnitSets.encode(numbers))
+                .setUnits(UnitSets.encode(units))
+                .setRowCount(first.getRowCount() + second.getRowCount())
+                .setByteCount(first.getByteCount() + second.getByteCount())
+                .setRowChecksum(first.getRowChecksum() + second.getRowChecksum())
+                .setExecutionNanos(first.getExecutionNanos() + second.getExecutionNanos())
+                .setPartitionCount(Math.max(first.getPartitionCount(), second.getPartitionCount()))
+                .clearReplicas()
+                .build();
+    }
+}

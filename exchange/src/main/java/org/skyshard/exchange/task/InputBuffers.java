@@ -1,0 +1,61 @@
+package org.skyshard.exchange.task;
+
+import java.util.concurrent.Semaphore;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
+
+/**
+ * Bounds the memory in which a node's scans receive and decode their inputs, on the heap and in network buffers. Work that
+ * does not fit waits in order of arrival. Small inputs have a share of their own, so that no long merge delays them. Thread-safe.
+ */
+final class InputBuffers {
+    private static final int UNIT_BYTES = 1 << 20;
+
+    /** The read-ahead of the transfers, and the batches that are being decoded and merged. */
+    private static final int MAXIMUM_UNIT_COUNT = 24;
+
+    private static final int SMALL_UNIT_COUNT = 4;
+
+    /** A byte is in a network buffer, a message and a decoded batch at once. */
+    private static final int COPY_COUNT = 3;
+
+    private final Semaphore smallInputs;
+    private final Semaphore largeInputs;
+
+    InputBuffers(long limitBytes) {
+        int unitCount = (int) (limitBytes / UNIT_BYTES);
+        smallInputs = new Semaphore(Math.max(2 * SMALL_UNIT_COUNT, unitCount / 4), true);
+        largeInputs = new Semaphore(Math.max(2 * MAXIMUM_UNIT_COUNT, unitCount - unitCount / 4), true);
+    }
+
+    /** Runs {@code work}, which reads the GATHER inputs and possibly one partition of the others, once their buffers fit. */
+    void runWithBuffers(RunningTask task, boolean readsPartition, Runnable work) {
+        long inputBytes = task.getRequest().getInteractive() ? 0 : estimateInputBytes(task, readsPartition);
+        if (inputBytes * COPY_COUNT < UNIT_BYTES / 4) {
+            work.run();
+            return;
+        }
+        int unitCount = Math.clamp(inputBytes * COPY_COUNT / UNIT_BYTES, 1, MAXIMUM_UNIT_COUNT);
+        Semaphore permits = unitCount <= SMALL_UNIT_COUNT ? smallInputs : largeInputs;
+        permits.acquireUninterruptibly(unitCount);
+        try {
+            task.checkCancelled();
+            work.run();
+        } finally {
+            permits.release(unitCount);
+        }
+    }
+
+    private static long estimateInputBytes(RunningTask task, boolean readsPartition) {
+        long bytes = 0;
+        for (PartialList input : task.getRequest().getInputsMap().values()) {
+            if (readsPartition || !input.getPartitioned()) {
+                bytes += input.getPartialsList().stream()
+                                .mapToLong(Partial::getByteCount)
+                                .sum()
+                        / (input.getPartitioned() ? Math.max(1, task.getStage().getUnitCount()) : 1);
+            }
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,42 @@
+package org.skyshard.exchange.task;
+
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.partial.PartialFetcher;
+import org.skyshard.exchange.partial.PartialWriter;
+import org.skyshard.exchange.partial.QueryScope;
+import org.skyshard.exchange.protocol.Maintenance;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
+
+/** Runs the {@link Maintenance} of a task. */
+record MaintenanceRunner(RunningTask task, QueryScope scope, PartialFetcher fetcher) {
+    PartialList maintainPartials() {
+        Maintenance maintenance = task.getRequest().getMaintenance();
+        PartialList.Builder results = PartialList.newBuilder();
+        for (Partial partial : maintenance.getPartialsList()) {
+            results.addPartials(
+                    switch (maintenance.getKind()) {
+                        case CHECK -> scope.selectIntactFiles(partial, _ -> task.checkCancelled());
+                        case VERIFY ->
+                            scope.selectIntactFiles(partial, file -> {
+                                task.checkCancelled();
+                                file.verifyFrames();
+                            });
+                        case COPY -> copyPartial(partial);
+                        case UNRECOGNIZED ->
+                            throw new SkyshardException(
+                                    ErrorCode.UNAVAILABLE, "unknown maintenance kind " + maintenance.getKindValue());
+                    });
+        }
+        return results.build();
+    }
+
+    private Partial copyPartial(Partial partial) {
+        try (PartialWriter writer = task.createWriter()) {
+            fetcher.copyPartial(task.getRequest().getQuery().getId(), partial, writer, task::checkCancelled);
+            return writer.seal(partial.toBuilder().clearFileNumbers().clearReplicas(), 0)
+                    .build();
+        }
+    }
+}
