@@ -3,12 +3,16 @@ package org.skyshard.storage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.io.IoClass;
 
 /**
  * Reads the release files under one worker's file store. Any read may throw {@link CorruptFileException}; once the file is
@@ -40,14 +44,10 @@ public final class ChunkStore implements AutoCloseable {
 
     /** Starts a visit that reads only the pages of the requested rows. It does no I/O yet. */
     public ChunkVisit openLookup(ReleaseManifest manifest, int chunkId) {
-        return new ChunkVisit(
-                manifest,
-                chunkId,
-                lookupBytes,
-                (name, entry, counter) -> new LookupSource(name, entry, cache, counter, advisor));
+        return new ChunkVisit(manifest, chunkId, lookupBytes, this::openLookupSource);
     }
 
-    /** Returns true if recent lookups waited for the disk, so that {@link ChunkVisit#adviseSlice} is worth its cost. */
+    /** Returns true if recent lookups waited for the disk, so that {@link LookupPlanner#adviseSlices} is worth its cost. */
     public boolean isDiskBound() {
         return advisor.isActive();
     }
@@ -68,20 +68,24 @@ public final class ChunkStore implements AutoCloseable {
     public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
-        for (int index = 0; index < Math.min(sorted.length, MAXIMUM_ADVISED_KEY_COUNT) && isDiskBound(); index++) {
-            IdIndex.adviseKey(
-                    openPages(manifest, manifest.getIndexShard(manifest.getIndexUnit(table, sorted[index]))),
-                    sorted[index]);
-        }
+        int shardCount = manifest.getTableEntry(table).getIndexShardsCount();
+        Map<Integer, IdIndex> shards = new HashMap<>();
+        LongFunction<IdIndex> shardOpener = key -> shards.computeIfAbsent(
+                manifest.getIndexUnit(table, key),
+                unit -> new IdIndex(openPages(manifest, manifest.getIndexShard(unit)), shardCount));
         List<RowLocation> locations = new ArrayList<>();
-        int next = 0;
-        while (next < sorted.length) {
-            int unit = manifest.getIndexUnit(table, sorted[next]);
-            IdIndex shard = new IdIndex(
-                    openPages(manifest, manifest.getIndexShard(unit)).createTable());
-            for (; next < sorted.length && manifest.getIndexUnit(table, sorted[next]) == unit; next++) {
-                if (next == 0 || sorted[next] != sorted[next - 1]) {
-                    shard.collectLocations(sorted[next], locations);
+        for (int first = 0; first < sorted.length; first += MAXIMUM_ADVISED_KEY_COUNT) {
+            int end = Math.min(sorted.length, first + MAXIMUM_ADVISED_KEY_COUNT);
+            shards.keySet().retainAll(Set.of(manifest.getIndexUnit(table, sorted[first])));
+            for (int index = first; index < end; index++) {
+                IdIndex shard = shardOpener.apply(sorted[index]);
+                if (isDiskBound()) {
+                    shard.adviseKey(sorted[index]);
+                }
+            }
+            for (int index = first; index < end; index++) {
+                if (index == 0 || sorted[index] != sorted[index - 1]) {
+                    shardOpener.apply(sorted[index]).collectLocations(sorted[index], locations);
                 }
             }
         }
@@ -109,7 +113,14 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private FileSource openPages(ReleaseManifest manifest, FileEntry entry) {
-        return new LookupSource(manifest.toStoredFile(entry).name(), entry, cache, lookupBytes::add, advisor);
+        return openLookupSource(manifest.toStoredFile(entry).name(), entry, lookupBytes::add);
+    }
+
+    private FileSource openLookupSource(String name, FileEntry entry, LongConsumer counter) {
+        long startNanos = System.nanoTime();
+        OpenFile file = cache.openFile(name, entry, IoClass.LOOKUP);
+        advisor.recordRead(System.nanoTime() - startNanos);
+        return new LookupSource(file, counter, advisor);
     }
 
     private FileSource openScanSource(String name, FileEntry entry, LongConsumer counter) {

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
-import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
@@ -31,6 +30,7 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
     private final SourceFactory factory;
     private final AtomicLong bytesRead = new AtomicLong();
     private final Map<String, OpenTable> openTables = new ConcurrentHashMap<>();
+    private final Map<String, TableData> rowCopies = new ConcurrentHashMap<>();
     private final Map<Object, Supplier<?>> sharedValues = new ConcurrentHashMap<>();
 
     ChunkVisit(ReleaseManifest manifest, int chunkId, LongAdder storeBytesRead, SourceFactory factory) {
@@ -54,30 +54,14 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
         prefetchFile(getPart(table).getOverlap(), columns);
     }
 
-    /** In a lookup, starts reading the pages that a slice needs of the columns of its table or of a child table. */
-    public void adviseSlice(Slice slice, String table, List<Integer> columns) {
-        int firstRow = slice.firstRow();
-        int endRow = slice.endRow();
-        if (!table.equals(slice.table())) {
-            int[] offsets = getChildOffsets(table);
-            firstRow = offsets[firstRow];
-            endRow = offsets[endRow];
-        }
-        if (firstRow < endRow) {
-            FileSource source = openTable(getPart(table).getRows()).source;
-            for (int column : columns) {
-                source.adviseRows(column, firstRow, endRow);
-            }
-        }
-    }
-
     public long getBytesRead() {
         return bytesRead.get();
     }
 
     @Override
     public TableData getTable(String table) {
-        return getRows(table, getPart(table).getRows());
+        TableData rowCopy = rowCopies.get(table);
+        return rowCopy != null ? rowCopy : getRows(table, getPart(table).getRows());
     }
 
     @Override
@@ -93,6 +77,13 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
         }
         int parentRowCount = getPart(getSchema(childTable).parent()).getRows().getRowCount();
         return getShared(List.of(ChunkVisit.class, childTable), int[].class, () -> new int[parentRowCount + 1]);
+    }
+
+    @Override
+    public int[] getChildOffsets(String childTable, int firstParent, int endParent) {
+        return getPart(childTable).hasRows()
+                ? getSource(childTable).getDirectory().getChildOffsets(firstParent, endParent)
+                : new int[endParent - firstParent + 1];
     }
 
     @Override
@@ -120,6 +111,26 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
 
     TableSchema getSchema(String table) {
         return manifest.getSchema().getTable(table);
+    }
+
+    int getChildOffset(String childTable, int parentRow) {
+        return getPart(childTable).hasRows()
+                ? getSource(childTable).getDirectory().getChildOffset(parentRow)
+                : 0;
+    }
+
+    /** Makes {@link #getTable} return the table's row copy. */
+    void selectRowCopy(String table) {
+        rowCopies.put(table, getParquetTable(table).openRowCopy());
+    }
+
+    boolean readsRowCopy(String table) {
+        return rowCopies.containsKey(table);
+    }
+
+    /** The table must have rows in this chunk. */
+    FileSource getSource(String table) {
+        return openTable(getPart(table).getRows()).source;
     }
 
     /** The table must have rows in this chunk. */

@@ -56,7 +56,12 @@ public final class ChunkWriter {
     /** Writes a partitioned table's rows, which are in order-29 HEALPix order. Call it before its children. */
     public void writeTable(String table, BatchSource rows) {
         FileEntry file = writeFile(
-                table, "rows", ReleaseFiles.PARENT_LAYOUT, rows, ReleaseFiles.NO_OFFSETS, getParents(table)::addRows);
+                table,
+                "rows",
+                ReleaseFiles.choosePartitionedLayout(getSchema(table).columns().size()),
+                rows,
+                ReleaseFiles.NO_OFFSETS,
+                getParents(table)::addRows);
         if (file != null) {
             getPart(table).setRows(file);
         }

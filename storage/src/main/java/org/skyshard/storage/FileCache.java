@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -13,22 +15,30 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.storage.parquet.BlockCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A cache of open files, bounded in both page directory bytes and file descriptors. Thread-safe. */
+/** Caches open files with their directory roots, and directory blocks, each up to the capacity. Thread-safe. */
 final class FileCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileCache.class);
-    private static final int MAX_FILE_COUNT = 4096;
-    /** An open file keeps its disk space after it is deleted. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+    /** Each file is one of the 65,530 mappings that Linux allows a process. 2,000 replicas are about 6,000 files. */
+    private static final int MAX_FILE_COUNT = 16_384;
+    /** Frees the disk space of a file that was deleted while it was being opened, and so missed its eviction. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofDays(1);
 
     private final Path root;
     private final Cache<String, OpenFile> files;
+    private final BlockCache blockCache;
 
     FileCache(Path root, long capacityBytes) {
         this.root = root;
-        int minimumWeight = (int) Math.max(1, capacityBytes / MAX_FILE_COUNT);
+        blockCache = new BlockCache(capacityBytes);
+        long descriptorLimit =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        int minimumWeight =
+                Math.clamp(capacityBytes / Math.min(MAX_FILE_COUNT, descriptorLimit / 2), 1, Integer.MAX_VALUE);
         files = Caffeine.newBuilder()
                 .maximumWeight(capacityBytes)
                 .weigher((String _, OpenFile file) ->
@@ -40,14 +50,18 @@ final class FileCache implements AutoCloseable {
                 .build();
     }
 
-    OpenFile openFile(String name, FileEntry entry) {
+    BlockCache getBlockCache() {
+        return blockCache;
+    }
+
+    OpenFile openFile(String name, FileEntry entry, IoClass ioClass) {
         OpenFile cached = files.getIfPresent(name);
         if (cached != null && cached.getEntry().getChecksum() == entry.getChecksum()) {
             return cached;
         }
         // Opening outside the cache's locks keeps one slow read from delaying other files.
         try {
-            OpenFile opened = new OpenFile(root.resolve(name), entry);
+            OpenFile opened = new OpenFile(name, root.resolve(name), entry, this, ioClass);
             files.put(name, opened);
             return opened;
         } catch (IOException e) {

@@ -1,36 +1,36 @@
 package org.skyshard.storage;
 
 import java.io.IOException;
+import java.util.List;
+import org.skyshard.storage.parquet.PageDirectory;
 import org.skyshard.storage.parquet.PageSource;
 import org.skyshard.storage.parquet.ParquetTable;
 
 /** The reads of one visit from one file. */
 abstract class FileSource implements PageSource {
     final OpenFile file;
-    private final String name;
-    private final FileCache cache;
 
-    FileSource(String name, FileEntry entry, FileCache cache) {
-        this.name = name;
-        this.cache = cache;
-        file = cache.openFile(name, entry);
+    FileSource(OpenFile file) {
+        this.file = file;
     }
 
+    abstract PageDirectory getDirectory();
+
     final ParquetTable createTable() {
-        return new ParquetTable(file.getDirectory(), this);
+        return new ParquetTable(getDirectory(), this);
     }
 
     /** Blocks until the columns' pages can be read without waiting for the disk, if this source reads ahead. */
     void prefetch(int[] columns) {}
 
-    /** Starts reading the pages of rows {@code [firstRow, endRow)}, if this source reads single pages. */
-    void adviseRows(int column, int firstRow, int endRow) {}
+    /** Starts reading the extents, if this source reads single pages. */
+    void adviseExtents(List<PageDirectory.Extent> extents) {}
 
     /** No page may be read afterwards. */
     void close() {}
 
     @Override
     public final RuntimeException reportCorruption(IOException cause) {
-        return cache.reportFailure(name, cause);
+        return file.reportFailure(cause);
     }
 }

@@ -17,12 +17,19 @@ final class IdIndex {
             new ColumnSchema("chunk_id", DataType.INTEGER),
             new ColumnSchema("parent_row", DataType.INTEGER));
 
+    private static final int[] ALL_COLUMNS = {0, 1, 2};
+
+    private final FileSource source;
+    private final int shardCount;
     private final PageDirectory directory;
     private final ColumnReader keys;
     private final ColumnReader chunkIds;
     private final ColumnReader rows;
 
-    IdIndex(ParquetTable shard) {
+    IdIndex(FileSource source, int shardCount) {
+        this.source = source;
+        this.shardCount = shardCount;
+        ParquetTable shard = source.createTable();
         directory = shard.getDirectory();
         keys = shard.openColumn(0);
         chunkIds = shard.openColumn(1);
@@ -32,7 +39,7 @@ final class IdIndex {
     /** Page bounds are rounded to double, which preserves order, so they may only add a neighboring page. */
     void collectLocations(long key, List<RowLocation> locations) {
         double rounded = (double) key;
-        for (int page = findFirstPage(directory, rounded);
+        for (int page = findFirstPage(key);
                 page < directory.getPageCount() && directory.getMinimum(0, page) <= rounded;
                 page++) {
             int firstRow = directory.getFirstRow(page);
@@ -50,26 +57,27 @@ final class IdIndex {
     }
 
     /** Starts reading the pages that a search of the shard for the key will need. */
-    static void adviseKey(FileSource shard, long key) {
-        PageDirectory directory = shard.file.getDirectory();
-        int page = findFirstPage(directory, (double) key);
-        for (int column = 0; column < COLUMNS.size() && page < directory.getPageCount(); column++) {
-            shard.adviseRows(column, directory.getFirstRow(page), directory.getFirstRow(page + 1));
+    void adviseKey(long key) {
+        int page = findFirstPage(key);
+        if (page < directory.getPageCount()) {
+            source.adviseExtents(LookupPlanner.findPageExtents(
+                    directory, ALL_COLUMNS, directory.getFirstRow(page), directory.getFirstRow(page + 1)));
         }
     }
 
-    private static int findFirstPage(PageDirectory directory, double key) {
-        int low = 0;
-        int high = directory.getPageCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (directory.getMaximum(0, middle) < key) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+    /**
+     * Returns the first page whose maximum is at least the key. Keys are uniform, so interpolation comes within a few pages
+     * and needs one directory block, where a binary search would need several.
+     */
+    private int findFirstPage(long key) {
+        int page = (int) Math.unsignedMultiplyHigh((key ^ Long.MIN_VALUE) * shardCount, directory.getPageCount());
+        while (page > 0 && directory.getMaximum(0, page - 1) >= (double) key) {
+            page--;
         }
-        return low;
+        while (page < directory.getPageCount() && directory.getMaximum(0, page) < (double) key) {
+            page++;
+        }
+        return page;
     }
 
     private static int readInt(ColumnReader column, int row) {

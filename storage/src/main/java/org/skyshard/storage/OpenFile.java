@@ -9,26 +9,47 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.IoScheduler;
+import org.skyshard.common.io.PageCache;
+import org.skyshard.storage.parquet.DirectoryRoot;
 import org.skyshard.storage.parquet.PageDirectory;
+import org.skyshard.storage.parquet.RangeReader;
 
-/** A file whose size and page directory match its manifest entry. Shared by all visits while it is cached. */
+/** A file whose size and directory root match its manifest entry. Shared by all visits while it is cached. */
 final class OpenFile {
+    private final String name;
     private final Path path;
     private final FileEntry entry;
-    private final PageDirectory directory;
+    private final FileCache cache;
+    private final IoScheduler scheduler;
+    private final DirectoryRoot root;
+    private final Arena arena = Arena.ofShared();
+
+    /** Only for asking the kernel about the page cache; no byte of it is read. */
+    private final MemorySegment mapping;
+
     private volatile FileChannel channel;
     private volatile boolean closed;
-    private @Nullable MemorySegment mapping;
 
-    OpenFile(Path path, FileEntry entry) throws IOException {
+    OpenFile(String name, Path path, FileEntry entry, FileCache cache, IoClass ioClass) throws IOException {
+        this.name = name;
         this.path = path;
         this.entry = entry;
+        this.cache = cache;
+        scheduler = IoScheduler.findScheduler(path);
         channel = FileChannel.open(path);
         try {
-            directory = readDirectory();
+            if (channel.size() != entry.getSize()) {
+                throw new IOException("size=" + channel.size() + ", expected=" + entry.getSize());
+            }
+            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, entry.getSize(), arena);
+            byte[] bytes = new byte[entry.getDirectoryLength()];
+            readScheduled(ioClass, entry.getDirectoryOffset(), bytes.length, bytes);
+            root = new DirectoryRoot(bytes, entry);
         } catch (IOException | RuntimeException e) {
-            channel.close();
+            close();
             throw e;
         }
     }
@@ -41,38 +62,89 @@ final class OpenFile {
         return entry;
     }
 
-    PageDirectory getDirectory() {
-        return directory;
+    /** Returns a view for one visit, whose blocks and row copy are read in the given class. */
+    PageDirectory openDirectory(IoClass ioClass) {
+        return openDirectory(new RangeReader() {
+            @Override
+            public void readRange(long offset, int length, byte[] target) throws IOException {
+                readScheduled(ioClass, offset, length, target);
+            }
+
+            @Override
+            public RuntimeException reportCorruption(IOException cause) {
+                return reportFailure(cause);
+            }
+        });
+    }
+
+    PageDirectory openDirectory(RangeReader reader) {
+        return new PageDirectory(name, root, cache.getBlockCache(), reader);
+    }
+
+    /** See {@link FileCache#reportFailure}. */
+    SkyshardException reportFailure(IOException cause) {
+        return cache.reportFailure(name, cause);
+    }
+
+    /** Reads through the page cache, and through the disk's scheduler if the bytes are not there. */
+    void readScheduled(IoClass ioClass, long offset, int length, byte[] target) throws IOException {
+        for (long start = offset; start < offset + length; start += IoScheduler.MAXIMUM_REQUEST_BYTES) {
+            long partOffset = start;
+            int partLength = (int) Math.min(IoScheduler.MAXIMUM_REQUEST_BYTES, offset + length - start);
+            ByteBuffer part = ByteBuffer.wrap(target).slice((int) (start - offset), partLength);
+            if (isCached(partOffset, partLength)) {
+                readBuffer(partOffset, part);
+                continue;
+            }
+            var _ = scheduler.executeRead(ioClass, partLength, () -> {
+                PageCache.adviseRead(mapping.asSlice(partOffset, partLength));
+                readBuffer(partOffset, part);
+                return partLength;
+            });
+        }
+    }
+
+    /** Reads without scheduling. */
+    void readBytes(long offset, int length, byte[] target) throws IOException {
+        readBuffer(offset, ByteBuffer.wrap(target, 0, length));
+    }
+
+    /** Returns whether the page cache holds the range; true once the file is closed and the answer unknown. */
+    boolean isCached(long offset, long length) {
+        try {
+            return mapping.asSlice(offset, length).isLoaded();
+        } catch (IllegalStateException _) {
+            return true;
+        }
+    }
+
+    /** Starts a lookup's read into the page cache, and returns at once. */
+    void adviseRead(long offset, long length) {
+        scheduler.recordLookup(length);
+        PageCache.adviseRead(mapping.asSlice(offset, length));
+    }
+
+    synchronized void close() throws IOException {
+        if (!closed) {
+            closed = true;
+            arena.close();
+            channel.close();
+        }
     }
 
     /** Works after {@link #close} too, because the cache may evict a file that a visit still reads. */
-    void readBytes(long offset, int length, byte[] target) throws IOException {
+    private void readBuffer(long offset, ByteBuffer target) throws IOException {
         FileChannel shared = channel;
         try {
-            readFully(shared, offset, ByteBuffer.wrap(target, 0, length));
+            readFully(shared, offset, target);
         } catch (ClosedByInterruptException e) {
             throw e;
         } catch (ClosedChannelException _) {
             try (FileChannel own = FileChannel.open(path)) {
-                readFully(own, offset, ByteBuffer.wrap(target, 0, length));
+                readFully(own, offset, target.rewind());
             }
             reopenChannel(shared);
         }
-    }
-
-    /** The mapping ends when it is unreachable, so no reader can outlive it. */
-    synchronized MemorySegment getMapping() throws IOException {
-        if (mapping == null) {
-            try (FileChannel own = FileChannel.open(path)) {
-                mapping = own.map(FileChannel.MapMode.READ_ONLY, 0, entry.getSize(), Arena.ofAuto());
-            }
-        }
-        return mapping;
-    }
-
-    synchronized void close() throws IOException {
-        closed = true;
-        channel.close();
     }
 
     /** Interrupting any thread that reads a channel closes it for all of them. */
@@ -82,25 +154,15 @@ final class OpenFile {
         }
     }
 
-    private PageDirectory readDirectory() throws IOException {
-        if (channel.size() != entry.getSize()) {
-            throw new IOException("size=" + channel.size() + ", expected=" + entry.getSize());
-        }
-        byte[] bytes = new byte[entry.getDirectoryLength()];
-        readFully(channel, entry.getDirectoryOffset(), ByteBuffer.wrap(bytes));
-        int checksum = PageDirectory.computeChecksum(bytes, bytes.length);
-        if (checksum != entry.getDirectoryChecksum()) {
-            throw new IOException("page directory checksum mismatch: expected=%08x, actual=%08x"
-                    .formatted(entry.getDirectoryChecksum(), checksum));
-        }
-        return PageDirectory.parse(bytes);
-    }
-
     private static void readFully(FileChannel source, long offset, ByteBuffer target) throws IOException {
         while (target.hasRemaining()) {
-            if (source.read(target, offset + target.position()) < 0) {
+            // The channel keeps a native buffer of the largest read's size for each thread.
+            int length = Math.min(IoScheduler.MAXIMUM_REQUEST_BYTES, target.remaining());
+            int count = source.read(target.slice(target.position(), length), offset + target.position());
+            if (count < 0) {
                 throw new EOFException("the file ends before offset " + (offset + target.limit()));
             }
+            target.position(target.position() + count);
         }
     }
 }

@@ -2,15 +2,19 @@ package org.skyshard.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -29,6 +33,19 @@ public final class ReleaseFiles {
     static final Layout PARENT_LAYOUT = new Layout(1024, 48 << 20, true);
 
     static final Layout CHILD_LAYOUT = new Layout(4096, 48 << 20, true);
+
+    /** A row group is one page of each column, so that a search is one read. */
+    private static final Layout INDEX_LAYOUT = new Layout(1024, 0, true);
+
+    /** A partitioned table with more columns gets a row copy. */
+    private static final int MAXIMUM_NARROW_COLUMN_COUNT = 32;
+
+    /** Above this, pages are larger, which halves the page directory. */
+    private static final int MAXIMUM_SMALL_PAGE_COLUMN_COUNT = 256;
+
+    /** One column of such a row group is about one request, whose transfer takes longer than a hard disk's seek. */
+    private static final int WIDE_ROW_GROUP_ROW_COUNT = 262_144;
+
     static final int[] NO_OFFSETS = new int[0];
 
     private ReleaseFiles() {}
@@ -59,9 +76,17 @@ public final class ReleaseFiles {
                 root.resolve(directory),
                 table + "/index/" + shard + ".parquet",
                 IdIndex.COLUMNS,
-                PARENT_LAYOUT,
+                INDEX_LAYOUT,
                 BatchSource.of(List.of(entries)),
                 NO_OFFSETS);
+    }
+
+    static Layout choosePartitionedLayout(int columnCount) {
+        return new Layout(
+                PARENT_LAYOUT.pageRowCount() * (columnCount > MAXIMUM_SMALL_PAGE_COLUMN_COUNT ? 2 : 1),
+                PARENT_LAYOUT.bufferBytes(),
+                true,
+                columnCount > MAXIMUM_NARROW_COLUMN_COUNT);
     }
 
     static FileEntry writeFile(
@@ -70,8 +95,21 @@ public final class ReleaseFiles {
         CRC32C checksum = new CRC32C();
         try {
             Files.createDirectories(path.getParent());
-            try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(path), checksum)) {
+            try (OutputStream output =
+                            new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum);
+                    Closer closer = Closer.create()) {
                 ParquetWriter writer = new ParquetWriter(output, columns, Map.of(), layout);
+                if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
+                    writer.setTemporaryFile(
+                            closer.register(DiskFiles.openChannel(
+                                    directory.resolve(name + ".tmp"),
+                                    IoClass.LOAD,
+                                    StandardOpenOption.CREATE,
+                                    StandardOpenOption.READ,
+                                    StandardOpenOption.WRITE,
+                                    StandardOpenOption.DELETE_ON_CLOSE)),
+                            WIDE_ROW_GROUP_ROW_COUNT);
+                }
                 for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
                     writer.write(batch);
                 }

@@ -77,9 +77,7 @@ final class RowPruner {
                     && pages.getMaximum(range.column(), page) >= range.minimum()) {
                 int first = pages.getFirstRow(page);
                 int last = pages.getFirstRow(page + 1) - 1;
-                rows.set(
-                        child ? findParent(pages.getChildOffsets(), first) : first,
-                        (child ? findParent(pages.getChildOffsets(), last) : last) + 1);
+                rows.set(child ? pages.findParent(first) : first, (child ? pages.findParent(last) : last) + 1);
             }
         }
     }
@@ -151,20 +149,5 @@ final class RowPruner {
             }
         }
         return selected;
-    }
-
-    /** Returns the last index whose offset is at most {@code childRow}. */
-    private static int findParent(int[] offsets, int childRow) {
-        int low = 0;
-        int high = offsets.length - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (offsets[middle] <= childRow) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.parquet.PageDirectory;
 import org.skyshard.storage.parquet.PageDirectory.Extent;
 
@@ -27,13 +28,18 @@ abstract class ScanSource extends FileSource {
     private final List<AtomicReferenceArray<LoadedExtent>> rowGroups = new ArrayList<>();
 
     ScanSource(String name, FileEntry entry, FileCache cache, ScanThrottle throttle, LongConsumer byteCounter) {
-        super(name, entry, cache);
+        super(cache.openFile(name, entry, IoClass.SCAN));
         this.throttle = throttle;
         this.byteCounter = byteCounter;
-        directory = file.getDirectory();
+        directory = file.openDirectory(IoClass.SCAN);
         for (int rowGroup = 0; rowGroup < directory.getRowGroupCount(); rowGroup++) {
             rowGroups.add(new AtomicReferenceArray<>(directory.getColumnCount()));
         }
+    }
+
+    @Override
+    final PageDirectory getDirectory() {
+        return directory;
     }
 
     abstract LoadedExtent loadExtent(Extent extent) throws IOException;
@@ -60,6 +66,7 @@ abstract class ScanSource extends FileSource {
     /** Adjacent columns are adjacent in the file, so each run of them is one extent. */
     private void loadColumns(int rowGroup, int[] columns) throws IOException {
         AtomicReferenceArray<LoadedExtent> loaded = rowGroups.get(rowGroup);
+        directory.loadEntries(rowGroup, columns);
         synchronized (loaded) {
             BitSet missing = new BitSet();
             Arrays.stream(columns).filter(column -> loaded.get(column) == null).forEach(missing::set);

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.storage.parquet.PageDirectory;
 
 /** Cuts the rows of a chunk that may satisfy some constraints into slices. */
 public final class SlicePlanner {
@@ -12,13 +13,13 @@ public final class SlicePlanner {
     private static final int MAX_GAP_ROW_COUNT = 512;
 
     private final String table;
-    private final int[][] childOffsets;
+    private final List<PageDirectory> children;
     private final int targetRowCount;
     private final List<Slice> slices = new ArrayList<>();
 
-    private SlicePlanner(String table, int[][] childOffsets, int targetRowCount) {
+    private SlicePlanner(String table, List<PageDirectory> children, int targetRowCount) {
         this.table = table;
-        this.childOffsets = childOffsets;
+        this.children = children;
         this.targetRowCount = targetRowCount;
     }
 
@@ -48,8 +49,11 @@ public final class SlicePlanner {
         boolean includesOrphans = rows.get(parentRowCount)
                 && childTables.stream().anyMatch(child -> visit.getPart(child).getOrphanCount() > 0);
         rows.clear(parentRowCount);
-        int[][] offsets = childTables.stream().map(visit::getChildOffsets).toArray(int[][]::new);
-        SlicePlanner planner = new SlicePlanner(sliceTable, offsets, targetRowCount);
+        List<PageDirectory> children = childTables.stream()
+                .filter(child -> visit.getPart(child).hasRows())
+                .map(child -> visit.getParquetTable(child).getDirectory())
+                .toList();
+        SlicePlanner planner = new SlicePlanner(sliceTable, children, targetRowCount);
         planner.addRows(rows);
         if (includesOrphans) {
             planner.addOrphans(parentRowCount);
@@ -100,8 +104,8 @@ public final class SlicePlanner {
 
     private long countRows(int firstRow, int endRow) {
         long count = (long) endRow - firstRow;
-        for (int[] offsets : childOffsets) {
-            count += offsets[endRow] - offsets[firstRow];
+        for (PageDirectory child : children) {
+            count += child.getChildOffset(endRow) - child.getChildOffset(firstRow);
         }
         return count;
     }

@@ -112,12 +112,12 @@ class ChunkStoreTest {
     }
 
     @Test
-    void lookupReadsOnlyOnePage() {
+    void lookupReadsOnePageAndOneDirectoryBlock() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
                 ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK)) {
             assertThat(visit.getTable("star").getRowCount()).isGreaterThan(2000);
             visit.getTable("star").openColumn(1).read(1500, 1);
-            assertThat(visit.getBytesRead()).isBetween(8192L, 8300L);
+            assertThat(visit.getBytesRead()).isBetween(8192L, 8300L + 16 * 40);
             assertThat(store.openReplicatedTable(manifest, "field"))
                     .isSameAs(store.openReplicatedTable(manifest, "field"));
             assertThat(readColumn(store.openReplicatedTable(manifest, "field"), 3))

@@ -2,9 +2,15 @@ package org.skyshard.worker;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
@@ -21,6 +27,7 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.storage.ChunkVisit;
+import org.skyshard.storage.LookupPlanner;
 import org.skyshard.storage.ReleaseManifest;
 import org.skyshard.storage.RowConstraint;
 import org.skyshard.storage.SlicePlanner;
@@ -29,8 +36,16 @@ import org.skyshard.storage.SlicePlanner;
 final class LookupRunner implements ChunkTaskRunner {
     private static final int SLICE_ROW_COUNT = 32_768;
 
-    /** Bounds the reads that one request puts in the disk's queue at once, for its ID lists and for each chunk. */
-    private static final int MAXIMUM_ADVISED_SLICE_COUNT = 32;
+    /** The chunks whose reads start before the first of them is executed. */
+    private static final int PLANNED_CHUNK_COUNT = 32;
+
+    /** A slice is cut between two requested rows that are further apart, so that the rows between them are not read. */
+    private static final int MAXIMUM_GAP_ROW_COUNT = 8;
+
+    /** With more requested rows in a chunk, starting a slice for each would cost more than it saves. */
+    private static final int MAXIMUM_SEPARATE_ROW_COUNT = 256;
+
+    private record PlannedChunk(ChunkVisit visit, List<Slice> slices) {}
 
     private final WorkerStorage storage;
 
@@ -56,7 +71,9 @@ final class LookupRunner implements ChunkTaskRunner {
         private final PartialWriter writer;
         private final Stage stage;
         private final ReleaseManifest manifest;
-        private final List<Scan> sliceScans;
+        private final Map<String, int[]> columnsByTable = new LinkedHashMap<>();
+        private final boolean readsOnlySlices;
+        private final Map<Integer, PlannedChunk> plannedChunks = new HashMap<>();
         private final List<String> childTables;
         private final List<RowConstraint> stageConstraints = new ArrayList<>();
         private final Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();
@@ -68,13 +85,15 @@ final class LookupRunner implements ChunkTaskRunner {
             this.writer = writer;
             this.stage = task.getStage();
             this.manifest = storage.getManifest(task.getRequest().getManifestHash());
-            this.sliceScans = Stages.streamScans(stage)
+            Stages.streamScans(stage)
                     .filter(source -> source.getSource() == Scan.Source.SLICE)
-                    .toList();
-            this.childTables = sliceScans.stream()
-                    .map(Scan::getTable)
+                    .forEach(source -> columnsByTable.merge(
+                            source.getTable(), Ints.toArray(source.getColumnsList()), Ints::concat));
+            this.readsOnlySlices = Stages.streamScans(stage)
+                    .filter(source -> source.getTable().equals(stage.getSliceTable()))
+                    .allMatch(source -> source.getSource() == Scan.Source.SLICE);
+            this.childTables = columnsByTable.keySet().stream()
                     .filter(table -> !table.equals(stage.getSliceTable()))
-                    .distinct()
                     .toList();
             task.getRequest().getChunkRowsList().forEach(rows -> rowsByChunk.put(rows.getChunk(), rows));
             // The ID index has already turned the ID lists into rows.
@@ -87,11 +106,13 @@ final class LookupRunner implements ChunkTaskRunner {
         }
 
         void execute() {
-            if (rowsByChunk.size() > 1 && needsAdvice()) {
-                adviseIdRows();
-            }
             RoaringBitmap finishedChunks = new RoaringBitmap();
-            for (int chunk : task.getUnits()) {
+            int[] chunks = task.getUnits().toArray();
+            for (int index = 0; index < chunks.length; index++) {
+                int chunk = chunks[index];
+                if (plannedChunks.isEmpty() && needsAdvice()) {
+                    planChunks(Arrays.copyOfRange(chunks, index, Math.min(chunks.length, index + PLANNED_CHUNK_COUNT)));
+                }
                 try {
                     executeChunk(chunk);
                 } catch (RuntimeException e) {
@@ -112,17 +133,9 @@ final class LookupRunner implements ChunkTaskRunner {
         }
 
         private void executeChunk(int chunk) {
-            List<RowConstraint> constraints = new ArrayList<>(stageConstraints);
-            ChunkRows rows = rowsByChunk.get(chunk);
-            if (rows != null) {
-                constraints.addFirst(toConstraint(rows));
-            }
-            try (ChunkVisit visit = storage.openLookup(manifest, chunk)) {
-                List<Slice> slices = findSlices(visit, constraints);
-                if (needsAdvice()) {
-                    adviseSlices(visit, slices, MAXIMUM_ADVISED_SLICE_COUNT);
-                }
-                for (Slice slice : slices) {
+            PlannedChunk planned = Objects.requireNonNullElseGet(plannedChunks.remove(chunk), () -> planChunk(chunk));
+            try (ChunkVisit visit = planned.visit()) {
+                for (Slice slice : planned.slices()) {
                     task.checkCancelled();
                     scan.execute(visit, slice, List.of(instance));
                     SkyshardException failure = instance.getFailure();
@@ -136,12 +149,44 @@ final class LookupRunner implements ChunkTaskRunner {
             }
         }
 
-        private List<Slice> findSlices(ChunkVisit visit, List<RowConstraint> constraints) {
-            return SlicePlanner.findSlices(visit, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
+        /** Finds the chunk's slices and starts their reads. A lookup's visit holds nothing that must be released. */
+        private PlannedChunk planChunk(int chunk) {
+            ChunkVisit visit = storage.openLookup(manifest, chunk);
+            List<Slice> slices = findSlices(visit, rowsByChunk.get(chunk));
+            int[] parentColumns = columnsByTable.get(stage.getSliceTable());
+            if (readsOnlySlices && parentColumns != null && !slices.isEmpty()) {
+                LookupPlanner.chooseLayout(visit, slices, parentColumns);
+            }
+            if (needsAdvice()) {
+                columnsByTable.forEach((table, columns) -> LookupPlanner.adviseSlices(visit, slices, table, columns));
+            }
+            return new PlannedChunk(visit, slices);
         }
 
-        private RowConstraint toConstraint(ChunkRows rows) {
-            return new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(rows.getRowsList()));
+        private List<Slice> findSlices(ChunkVisit visit, @Nullable ChunkRows requested) {
+            List<RowConstraint> constraints = new ArrayList<>(stageConstraints);
+            if (requested != null) {
+                constraints.addFirst(
+                        new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(requested.getRowsList())));
+            }
+            List<Slice> slices =
+                    SlicePlanner.findSlices(visit, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
+            return requested != null && childTables.isEmpty() && requested.getRowsCount() <= MAXIMUM_SEPARATE_ROW_COUNT
+                    ? removeGaps(slices, new TreeSet<>(requested.getRowsList()))
+                    : slices;
+        }
+
+        private static List<Slice> removeGaps(List<Slice> slices, SortedSet<Integer> rows) {
+            List<Slice> parts = new ArrayList<>();
+            for (Slice slice : slices) {
+                for (int row : rows.subSet(slice.firstRow(), slice.endRow())) {
+                    boolean extendsLast =
+                            !parts.isEmpty() && row - parts.getLast().endRow() <= MAXIMUM_GAP_ROW_COUNT;
+                    parts.add(new Slice(
+                            slice.table(), extendsLast ? parts.removeLast().firstRow() : row, row + 1, false));
+                }
+            }
+            return parts;
         }
 
         /** A stage with a row limit may never read most of its slices. */
@@ -149,31 +194,14 @@ final class LookupRunner implements ChunkTaskRunner {
             return !stage.hasRowLimit() && storage.isDiskBound();
         }
 
-        /** Starts the reads of the first chunks together. The rows of an ID list are known without reading a page. */
-        private void adviseIdRows() {
-            int remainingCount = MAXIMUM_ADVISED_SLICE_COUNT;
-            for (int chunk : task.getUnits()) {
-                ChunkRows rows = rowsByChunk.get(chunk);
-                if (rows == null || remainingCount == 0) {
-                    return;
+        private void planChunks(int[] chunks) {
+            try {
+                for (int chunk : chunks) {
+                    plannedChunks.put(chunk, planChunk(chunk));
                 }
-                try (ChunkVisit visit = storage.openLookup(manifest, chunk)) {
-                    remainingCount -=
-                            adviseSlices(visit, findSlices(visit, List.of(toConstraint(rows))), remainingCount);
-                } catch (SkyshardException _) {
-                    // Executing the chunk meets the same failure, and returns the chunk to its owner.
-                    return;
-                }
+            } catch (SkyshardException _) {
+                // Executing the chunk meets the same failure, and returns the chunk to its owner.
             }
-        }
-
-        /** Returns the number of slices advised. */
-        private int adviseSlices(ChunkVisit visit, List<Slice> slices, int maximumCount) {
-            List<Slice> advised = slices.subList(0, Math.min(slices.size(), maximumCount));
-            for (Scan source : sliceScans) {
-                advised.forEach(slice -> visit.adviseSlice(slice, source.getTable(), source.getColumnsList()));
-            }
-            return advised.size();
         }
 
         /** Such a partial completes its stage by itself, so it may omit the rest of its last chunk. */

@@ -1,5 +1,6 @@
 package org.skyshard.common.chunk;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** One visit to one chunk, shared by the threads that execute its slices. */
@@ -17,6 +18,11 @@ public interface ChunkData {
      * The rows from the last offset on are orphans, ordered by parent ID with NULLs last.
      */
     int[] getChildOffsets(String childTable);
+
+    /** Returns elements {@code firstParent} to {@code endParent}, inclusive, of {@link #getChildOffsets(String)}. */
+    default int[] getChildOffsets(String childTable, int firstParent, int endParent) {
+        return Arrays.copyOfRange(getChildOffsets(childTable), firstParent, endParent + 1);
+    }
 
     /** Returns the value for the key, computed once in this visit: for example, a neighbor index. */
     <T> T getShared(Object key, Class<T> type, Supplier<T> supplier);

@@ -21,7 +21,7 @@ public final class IoScheduler {
     private static final Map<Object, IoScheduler> SCHEDULERS_BY_DEVICE = new ConcurrentHashMap<>();
 
     /** One system call. */
-    interface Operation {
+    public interface Operation {
         long execute() throws IOException;
     }
 
@@ -66,7 +66,8 @@ public final class IoScheduler {
         return contendedUntilNanos - System.nanoTime() > 0;
     }
 
-    long executeRead(IoClass ioClass, long byteCount, Operation operation) throws IOException {
+    /** Runs an operation that reads {@code byteCount} bytes from the disk, once it is its turn. */
+    public long executeRead(IoClass ioClass, long byteCount, Operation operation) throws IOException {
         if (ioClass == IoClass.LOOKUP) {
             recordLookup(byteCount);
             return operation.execute();

@@ -62,7 +62,7 @@ final class ScanPass {
 
     private record Consumer(PipelineAddress address, AdaptiveView view, List<Integer> columns) {}
 
-    private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch, int[] offsets) {}
+    private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {}
 
     ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
         this.batchRowCount = batchRowCount;
@@ -132,11 +132,8 @@ final class ScanPass {
         List<ChildCursor> children = new ArrayList<>();
         for (TableScan table : tables.values()) {
             if (table.parentMapping != null) {
-                children.add(new ChildCursor(
-                        table,
-                        table.parentMapping,
-                        execution.openTable(table.name, table.idColumn),
-                        execution.chunk.getChildOffsets(table.name)));
+                children.add(
+                        new ChildCursor(table, table.parentMapping, execution.openTable(table.name, table.idColumn)));
             }
         }
         TableRowBatch parentBatch = execution.openTable(parent.name, parent.idColumn);
@@ -150,21 +147,22 @@ final class ScanPass {
             }
         }
         if (execution.slice.includesOrphans()) {
-            children.forEach(child -> scanOrphans(execution, child));
+            children.forEach(child -> scanOrphans(execution, child, parentBatch.getTableRowCount()));
         }
     }
 
     private void scanChildren(SliceExecution execution, ChildCursor child, int parentBatchStart, int parentBatchEnd) {
-        int[] offsets = child.offsets();
-        int firstParent = parentBatchStart;
-        while (firstParent < parentBatchEnd) {
+        int[] offsets = execution.chunk.getChildOffsets(child.table().name, parentBatchStart, parentBatchEnd);
+        int parentCount = parentBatchEnd - parentBatchStart;
+        int firstParent = 0;
+        while (firstParent < parentCount) {
             int firstRow = offsets[firstParent];
             int endParent = firstParent + 1;
-            while (endParent < parentBatchEnd && offsets[endParent + 1] - firstRow <= batchRowCount) {
+            while (endParent < parentCount && offsets[endParent + 1] - firstRow <= batchRowCount) {
                 endParent++;
             }
             if (offsets[endParent] > firstRow) {
-                child.mapping().setChildren(offsets, firstParent, endParent, parentBatchStart);
+                child.mapping().setChildren(offsets, firstParent, endParent, 0);
                 child.batch()
                         .setRange(
                                 firstRow,
@@ -176,9 +174,10 @@ final class ScanPass {
         }
     }
 
-    private void scanOrphans(SliceExecution execution, ChildCursor child) {
+    private void scanOrphans(SliceExecution execution, ChildCursor child, int parentRowCount) {
+        int firstOrphan = execution.chunk.getChildOffsets(child.table().name, parentRowCount, parentRowCount)[0];
         int endRow = child.batch().getTableRowCount();
-        for (int firstRow = child.offsets()[child.offsets().length - 1]; firstRow < endRow; firstRow += batchRowCount) {
+        for (int firstRow = firstOrphan; firstRow < endRow; firstRow += batchRowCount) {
             int rowCount = Math.min(batchRowCount, endRow - firstRow);
             child.mapping().setOrphans(rowCount);
             child.batch().setRange(firstRow, rowCount, null);

@@ -42,7 +42,11 @@ final class ColumnChunkWriter {
             @Nullable ColumnIndex columnIndex,
             OffsetIndex offsetIndex,
             PageEntry dictionary,
-            List<PageEntry> pages) {}
+            List<PageEntry> pages) {
+        WrittenChunk dropIndexes() {
+            return new WrittenChunk(metadata, null, new OffsetIndex(), dictionary, pages);
+        }
+    }
 
     private final CountingOutputStream output;
     private final int pageRowCount;
@@ -165,14 +169,14 @@ final class ColumnChunkWriter {
             throws IOException {
 
         header.reset();
-        Util.writePageHeader(pageHeader.setCrc(PageDirectory.computeChecksum(body.getArray(), body.size())), header);
+        Util.writePageHeader(pageHeader.setCrc(Checksums.computeCrc32(body.getArray(), body.size())), header);
         header.writeTo(output);
         long offset = output.getCount();
         body.writeTo(output);
         return new PageEntry(
                 offset,
                 body.size(),
-                PageDirectory.computeEntryChecksum(body.getArray(), body.size()),
+                Checksums.computeCrc32c(body.getArray(), 0, body.size()),
                 valueCount,
                 encoding,
                 range == null ? Double.POSITIVE_INFINITY : values.toDouble(range.minimum(), Double.NEGATIVE_INFINITY),

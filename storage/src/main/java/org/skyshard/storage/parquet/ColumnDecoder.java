@@ -10,7 +10,7 @@ import org.skyshard.common.vector.ColumnVector;
 /** Assembles a range of rows from the spans of the pages that it touches, in arrays that the next read reuses. */
 abstract class ColumnDecoder implements ColumnReader {
     /** Vector loops, in decoding and in the consumers, may pass the last row by this much. */
-    private static final int SPARE_ROW_COUNT = 64;
+    static final int SPARE_ROW_COUNT = 64;
 
     final PageCursor page = new PageCursor();
     final DataType type;

@@ -24,6 +24,7 @@ final class PageCursor {
     private long[] spanValidity = NO_WORDS;
     private int[] codes = NO_CODES;
     private PageEntry entry = PageEntry.ABSENT;
+    private PageEntry dictionaryEntry = PageEntry.ABSENT;
     private int rowGroup;
     private int firstRow;
     private int endRow;
@@ -89,8 +90,9 @@ final class PageCursor {
         return codes;
     }
 
+    /** Requires {@link #isCoded}. */
     PageEntry getDictionaryEntry() {
-        return getTable().getDirectory().getDictionaryPage(column, rowGroup);
+        return dictionaryEntry;
     }
 
     Object getDictionary() {
@@ -124,6 +126,7 @@ final class PageCursor {
             loadValidity(endRow - firstRow);
         }
         if (isCoded()) {
+            dictionaryEntry = directory.getDictionaryPage(column, rowGroup);
             if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
                 codes = new int[endRow - firstRow + LittleEndian.PADDING];
             }

@@ -1,167 +1,155 @@
 package org.skyshard.storage.parquet;
 
+import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
-import org.apache.parquet.format.Encoding;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.skyshard.common.DataType;
 
 /**
- * The location, checksum, encoding and value range of every page of a file. It repeats the Thrift metadata in a form that
- * needs no parsing and is checksummed, which the footer and page headers are not. All columns share page boundaries.
- *
- * <p>Layout, little-endian: the version; four counted arrays of 32-bit integers (column types, the first row of each page,
- * the first page of each row group, child offsets); and for each column a 40-byte {@link PageEntry} for each data page and
- * then for each row group's dictionary page.
+ * One visit's view of the location, checksum, encoding and value range of every page of a file. The directory repeats the
+ * Thrift metadata in a form that needs no parsing and is checksummed, which the footer and page headers are not. Methods
+ * that take a column, and those for child offsets, may read the file and throw its corruption. Thread-safe.
  */
 public final class PageDirectory {
-    static final int FORMAT_VERSION = 2;
-
-    /** Its page checksums are CRC-32, which takes twice the time of CRC-32C on processors without AVX-512. */
-    private static final int CRC32_VERSION = 1;
-
-    private static final int ENTRY_BYTES = 40;
-    private static final int MINIMUM_OFFSET = 24;
-    private static final int MAXIMUM_OFFSET = 32;
     private static final DataType[] TYPES = DataType.values();
 
     /** Bytes {@code [offset, offset + length)} of a file. */
-    public record Extent(long offset, long length) {}
-
-    private final int version;
-    private final int[] types;
-    private final int[] pageFirstRows;
-    private final int[] rowGroupFirstPages;
-    private final int[] childOffsets;
-    private final ByteBuffer entries;
-
-    private PageDirectory(
-            int version,
-            int[] types,
-            int[] pageFirstRows,
-            int[] rowGroupFirstPages,
-            int[] childOffsets,
-            ByteBuffer entries) {
-        this.version = version;
-        this.types = types;
-        this.pageFirstRows = pageFirstRows;
-        this.rowGroupFirstPages = rowGroupFirstPages;
-        this.childOffsets = childOffsets;
-        this.entries = entries.order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    static PageDirectory create(
-            int[] types, int[] pageFirstRows, int[] rowGroupFirstPages, int[] childOffsets, List<PageEntry> pages) {
-        ByteBuffer entries = ByteBuffer.allocate(pages.size() * ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (PageEntry page : pages) {
-            entries.putLong(page.offset())
-                    .putInt(page.length())
-                    .putInt(page.checksum())
-                    .putInt(page.valueCount())
-                    .putInt(page.encoding().getValue())
-                    .putDouble(page.minimum())
-                    .putDouble(page.maximum());
+    public record Extent(long offset, long length) {
+        public long getEnd() {
+            return offset + length;
         }
-        return new PageDirectory(
-                FORMAT_VERSION, types, pageFirstRows, rowGroupFirstPages, childOffsets, entries.flip());
     }
 
-    /** The caller has verified the checksum. Throws IllegalArgumentException for an unknown version. */
-    public static PageDirectory parse(byte[] bytes) {
-        ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        int version = input.getInt();
-        if (version < CRC32_VERSION || version > FORMAT_VERSION) {
-            throw new IllegalArgumentException(
-                    "page directory version=" + version + ", expected 1 to " + FORMAT_VERSION);
-        }
-        return new PageDirectory(
-                version,
-                readInts(input),
-                readInts(input),
-                readInts(input),
-                readInts(input),
-                ByteBuffer.wrap(Arrays.copyOfRange(bytes, input.position(), bytes.length)));
-    }
+    final RangeReader reader;
+    private final DirectoryRoot root;
+    private final DirectoryShape shape;
+    private final BlockLoader blocks;
+    private final Supplier<int[]> childOffsets;
 
-    /** Returns the CRC-32 of the first {@code length} bytes: the checksum of a directory, and of a page in its header. */
-    public static int computeChecksum(byte[] bytes, int length) {
-        return computeChecksum(new CRC32(), bytes, length);
-    }
-
-    /** Returns the checksum that a new directory stores for a page's body. */
-    static int computeEntryChecksum(byte[] body, int length) {
-        return computeChecksum(new CRC32C(), body, length);
-    }
-
-    /** Returns the checksum of a page's body, by the algorithm of this directory's version. */
-    int computePageChecksum(byte[] body, int length) {
-        return version == CRC32_VERSION ? computeChecksum(body, length) : computeEntryChecksum(body, length);
-    }
-
-    private static int computeChecksum(Checksum checksum, byte[] bytes, int length) {
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
-    }
-
-    byte[] toBytes() {
-        ByteSink output = new ByteSink();
-        output.writeInt(version);
-        for (int[] array : List.of(types, pageFirstRows, rowGroupFirstPages, childOffsets)) {
-            output.writeInt(array.length);
-            Arrays.stream(array).forEach(output::writeInt);
-        }
-        byte[] entryBytes = new byte[entries.limit()];
-        entries.get(0, entryBytes);
-        output.writeBytes(entryBytes);
-        return output.toByteArray();
+    /** {@code fileName} identifies the file in the cache. */
+    public PageDirectory(String fileName, DirectoryRoot root, BlockCache cache, RangeReader reader) {
+        this.root = root;
+        this.reader = reader;
+        shape = root.shape;
+        blocks = new BlockLoader(fileName, root, cache, reader);
+        childOffsets = Suppliers.memoize(() -> getChildOffsets(0, root.shape.childOffsetCount() - 1));
     }
 
     public int getRowCount() {
-        return pageFirstRows[getPageCount()];
+        return getFirstRow(getPageCount());
     }
 
     public int getColumnCount() {
-        return types.length;
+        return shape.types().length;
     }
 
     public int getPageCount() {
-        return pageFirstRows.length - 1;
+        return shape.getPageCount();
     }
 
     public int getRowGroupCount() {
-        return rowGroupFirstPages.length - 1;
+        return shape.getRowGroupCount();
     }
 
     /** For {@link #getPageCount}, returns the row count. */
     public int getFirstRow(int page) {
-        return pageFirstRows[page];
+        return shape.pageFirstRows()[page];
     }
 
-    /** The caller must not modify the array. */
+    /** For {@link #getRowGroupCount}, returns the page count. */
+    public int getFirstPage(int rowGroup) {
+        return shape.rowGroupFirstPages()[rowGroup];
+    }
+
+    public int findPage(int row) {
+        return findInterval(shape.pageFirstRows(), row);
+    }
+
+    public int findRowGroup(int page) {
+        return findInterval(shape.rowGroupFirstPages(), page);
+    }
+
+    public boolean hasRowCopy() {
+        return root.hasRowCopy();
+    }
+
+    /** Loads the entries of these columns of a row group, in fewer reads than their use would. */
+    public void loadEntries(int rowGroup, int[] columns) {
+        BitSet indexes = new BitSet();
+        for (int column : columns) {
+            indexes.set(shape.getEntryBlock(column, rowGroup));
+        }
+        blocks.loadBlocks(indexes);
+    }
+
+    /** Returns each parent's first child row, then the first orphan. The caller must not modify the array. */
     public int[] getChildOffsets() {
-        return childOffsets;
+        return childOffsets.get();
+    }
+
+    /** Returns elements {@code firstParent} to {@code endParent}, inclusive, of {@link #getChildOffsets()}. */
+    public int[] getChildOffsets(int firstParent, int endParent) {
+        int[] offsets = new int[endParent - firstParent + 1];
+        if (offsets.length > 0) {
+            BitSet indexes = new BitSet();
+            indexes.set(
+                    shape.getOffsetBlock(firstParent),
+                    shape.getOffsetBlock(Objects.checkIndex(endParent, shape.childOffsetCount())) + 1);
+            blocks.loadBlocks(indexes);
+        }
+        for (int parent = firstParent; parent <= endParent; ) {
+            int index = parent % shape.blockOffsetCount();
+            int count = Math.min(shape.blockOffsetCount() - index, endParent + 1 - parent);
+            ByteBuffer.wrap(blocks.getBlock(shape.getOffsetBlock(parent)))
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asIntBuffer()
+                    .get(index, offsets, parent - firstParent, count);
+            parent += count;
+        }
+        return offsets;
+    }
+
+    public int getChildOffset(int parentRow) {
+        byte[] block = blocks.getBlock(shape.getOffsetBlock(Objects.checkIndex(parentRow, shape.childOffsetCount())));
+        return LittleEndian.getInt(block, parentRow % shape.blockOffsetCount() * Integer.BYTES);
+    }
+
+    /** Returns the parent row of a child row, or the parent row count for an orphan. */
+    public int findParent(int childRow) {
+        int low = 0;
+        int high = shape.childOffsetCount() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (getChildOffset(middle) <= childRow) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
     }
 
     /** Returns the page's least value converted to double; positive infinity if every row is NULL. */
     public double getMinimum(int column, int page) {
-        return entries.getDouble(getEntryOffset(column, page) + MINIMUM_OFFSET);
+        return getPage(column, page).minimum();
     }
 
     /** Returns the page's greatest value converted to double; negative infinity if every row is NULL. */
     public double getMaximum(int column, int page) {
-        return entries.getDouble(getEntryOffset(column, page) + MAXIMUM_OFFSET);
+        return getPage(column, page).maximum();
     }
 
     /** Returns the bytes that hold a column chunk's page bodies. */
     public Extent getExtent(int column, int rowGroup) {
         PageEntry dictionary = getDictionaryPage(column, rowGroup);
-        PageEntry first = dictionary.length() > 0 ? dictionary : getPage(column, rowGroupFirstPages[rowGroup]);
-        PageEntry last = getPage(column, rowGroupFirstPages[rowGroup + 1] - 1);
+        PageEntry first = dictionary.length() > 0 ? dictionary : getPage(column, getFirstPage(rowGroup));
+        PageEntry last = getPage(column, getFirstPage(rowGroup + 1) - 1);
         return new Extent(first.offset(), last.offset() + last.length() - first.offset());
     }
 
@@ -176,54 +164,57 @@ public final class PageDirectory {
                 extents.add(new Extent(dictionary.offset(), dictionary.length()));
             }
             long offset = getPage(column, page).offset();
-            page = Math.min(lastPage + 1, rowGroupFirstPages[rowGroup + 1]);
+            page = Math.min(lastPage + 1, getFirstPage(rowGroup + 1));
             PageEntry last = getPage(column, page - 1);
             extents.add(new Extent(offset, last.offset() + last.length() - offset));
         }
         return extents;
     }
 
+    /** Returns the bytes of the row copy that hold rows {@code [firstRow, endRow)}, which lie in one page. */
+    public Extent findRowExtent(int firstRow, int endRow) {
+        int page = findPage(firstRow);
+        int block = shape.getRowIndexBlock(page);
+        byte[] offsets = blocks.getBlock(block);
+        int start = LittleEndian.getInt(offsets, (firstRow - getFirstRow(page)) * Integer.BYTES);
+        int end = LittleEndian.getInt(offsets, (endRow - getFirstRow(page)) * Integer.BYTES);
+        // A page's records end where its row index starts.
+        long pageOffset =
+                root.locateBlock(block).offset() - LittleEndian.getInt(offsets, offsets.length - Integer.BYTES);
+        return new Extent(pageOffset + start, (long) end - start);
+    }
+
+    /** Returns the mean size of the row copy's records in the first page, which starts the file. It reads nothing. */
+    public long estimateRecordBytes() {
+        return root.locateBlock(shape.getRowIndexBlock(0)).offset() / getFirstRow(1);
+    }
+
+    /** Returns the checksum of a page's body, by the algorithm of this directory's version. */
+    int computePageChecksum(byte[] body, int length) {
+        return root.version == DirectoryRoot.FIRST_VERSION
+                ? Checksums.computeCrc32(body, length)
+                : Checksums.computeCrc32c(body, 0, length);
+    }
+
     DataType getType(int column) {
-        return TYPES[types[column]];
-    }
-
-    int findPage(int row) {
-        return findInterval(pageFirstRows, row);
-    }
-
-    int findRowGroup(int page) {
-        return findInterval(rowGroupFirstPages, page);
+        return TYPES[shape.types()[column]];
     }
 
     PageEntry getDictionaryPage(int column, int rowGroup) {
-        return getPage(column, getPageCount() + rowGroup);
+        return getEntry(column, rowGroup, -1);
     }
 
     PageEntry getPage(int column, int page) {
-        int offset = getEntryOffset(column, page);
-        return new PageEntry(
-                entries.getLong(offset),
-                entries.getInt(offset + 8),
-                entries.getInt(offset + 12),
-                entries.getInt(offset + 16),
-                Encoding.findByValue(entries.getInt(offset + 20)),
-                entries.getDouble(offset + MINIMUM_OFFSET),
-                entries.getDouble(offset + MAXIMUM_OFFSET));
+        return getEntry(column, findRowGroup(page), page);
     }
 
-    private int getEntryOffset(int column, int page) {
-        return (column * (getPageCount() + getRowGroupCount()) + page) * ENTRY_BYTES;
+    private PageEntry getEntry(int column, int rowGroup, int page) {
+        return PageEntry.parse(
+                blocks.getBlock(shape.getEntryBlock(column, rowGroup)), shape.getEntryPosition(column, rowGroup, page));
     }
 
     private static int findInterval(int[] starts, int value) {
         int index = Arrays.binarySearch(starts, value);
         return index >= 0 ? index : -index - 2;
-    }
-
-    private static int[] readInts(ByteBuffer input) {
-        int[] values = new int[input.getInt()];
-        input.asIntBuffer().get(values);
-        input.position(input.position() + values.length * Integer.BYTES);
-        return values;
     }
 }

@@ -15,6 +15,29 @@ record PageEntry(
     /** Stands for the dictionary page of a column chunk that has none. */
     static final PageEntry ABSENT = new PageEntry(0, 0, 0, 0, Encoding.PLAIN, 0, 0);
 
+    static final int STORED_BYTES = 40;
+
+    static PageEntry parse(byte[] bytes, int position) {
+        return new PageEntry(
+                LittleEndian.getLong(bytes, position),
+                LittleEndian.getInt(bytes, position + 8),
+                LittleEndian.getInt(bytes, position + 12),
+                LittleEndian.getInt(bytes, position + 16),
+                Encoding.findByValue(LittleEndian.getInt(bytes, position + 20)),
+                Double.longBitsToDouble(LittleEndian.getLong(bytes, position + 24)),
+                Double.longBitsToDouble(LittleEndian.getLong(bytes, position + 32)));
+    }
+
+    void writeTo(ByteSink output) {
+        output.writeLong(offset);
+        output.writeInt(length);
+        output.writeInt(checksum);
+        output.writeInt(valueCount);
+        output.writeInt(encoding.getValue());
+        output.writeLong(Double.doubleToRawLongBits(minimum));
+        output.writeLong(Double.doubleToRawLongBits(maximum));
+    }
+
     boolean hasRange() {
         return minimum <= maximum;
     }

@@ -1,8 +1,9 @@
 package org.skyshard.storage.parquet;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
@@ -16,16 +17,23 @@ public final class ParquetTable implements TableData {
     private final PageDirectory directory;
     private final PageSource source;
     /** For each column chunk a {@code byte[]} of PLAIN values or a {@link BytesDictionary}. */
-    private final AtomicReferenceArray<Object> dictionaries;
+    private final Map<Integer, Object> dictionaries = new ConcurrentHashMap<>();
 
     public ParquetTable(PageDirectory directory, PageSource source) {
         this.directory = directory;
         this.source = source;
-        dictionaries = new AtomicReferenceArray<>(directory.getColumnCount() * directory.getRowGroupCount());
     }
 
     public PageDirectory getDirectory() {
         return directory;
+    }
+
+    /**
+     * Returns the same rows from the row-major copy, which {@link PageDirectory#hasRowCopy} must confirm. It suits many
+     * columns of few rows. Threads that read different rows should each open their own.
+     */
+    public TableData openRowCopy() {
+        return new RowCopy(directory);
     }
 
     @Override
@@ -82,7 +90,7 @@ public final class ParquetTable implements TableData {
                 case VARCHAR, BINARY -> BytesDecoder.parseStrings(body, 0, page.length(), page.valueCount());
                 default -> body;
             };
-            dictionaries.compareAndSet(index, null, dictionary);
+            dictionaries.putIfAbsent(index, dictionary);
         }
         return Objects.requireNonNull(dictionaries.get(index));
     }

@@ -1,9 +1,11 @@
 package org.skyshard.storage.parquet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.CountingOutputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,9 +21,12 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.FileEntry;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 
@@ -40,22 +45,35 @@ public final class ParquetWriter {
      * The sizes of a file's parts.
      *
      * @param pageRowCount a multiple of 64
-     * @param rowGroupBytes before encoding
+     * @param bufferBytes the rows in memory, before encoding; a row group, unless the writer has a temporary file
      * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file
+     * @param rowCopy whether an indexed file also holds its rows in row-major order
      */
-    public record Layout(int pageRowCount, int rowGroupBytes, boolean indexed) {
+    public record Layout(int pageRowCount, int bufferBytes, boolean indexed, boolean rowCopy) {
         public static final Layout RESULT = new Layout(16_384, 16 << 20, false);
+
+        public Layout(int pageRowCount, int bufferBytes, boolean indexed) {
+            this(pageRowCount, bufferBytes, indexed, false);
+        }
     }
 
     private final CountingOutputStream output;
     private final List<ColumnSchema> columns;
     private final Map<String, String> metadata;
     private final Layout layout;
-    private final int rowGroupRowCount;
+    private final List<DataType> types;
+    private final int bufferRowCount;
     private final BatchBuilder buffer;
     private final ColumnChunkWriter chunkWriter;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<List<WrittenChunk>> indexedChunks = new ArrayList<>();
+    private final RowCopyWriter rowCopyWriter;
+    /** Serialized as each row group ends, since their objects take ten times the memory. */
+    private final ByteSink columnIndexes = new ByteSink();
+
+    private final ByteSink offsetIndexes = new ByteSink();
+    private @Nullable RowGroupSpill spill;
+    private int rowGroupRowCount;
     private long rowCount;
 
     /** Creates a writer for a query result. {@code metadata} goes into the footer. */
@@ -73,11 +91,24 @@ public final class ParquetWriter {
         int rowWidth = columns.stream()
                 .mapToInt(column -> ParquetTypes.getWidth(column.type()))
                 .sum();
-        int rows = Math.min(MAX_ROW_GROUP_ROW_COUNT, layout.rowGroupBytes / Math.max(1, rowWidth));
-        rowGroupRowCount = Math.max(1, rows / layout.pageRowCount) * layout.pageRowCount;
-        buffer = new BatchBuilder(columns.stream().map(ColumnSchema::type).toList());
+        int rows = Math.min(MAX_ROW_GROUP_ROW_COUNT, layout.bufferBytes / Math.max(1, rowWidth));
+        bufferRowCount = Math.max(1, rows / layout.pageRowCount) * layout.pageRowCount;
+        types = columns.stream().map(ColumnSchema::type).toList();
+        buffer = new BatchBuilder(types);
+        rowCopyWriter = new RowCopyWriter(this.output, types, layout.pageRowCount);
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
         this.output.write(MAGIC);
+    }
+
+    /** Returns the rows of a row group without a temporary file. */
+    public int getBufferRowCount() {
+        return bufferRowCount;
+    }
+
+    /** Lets row groups grow to {@code groupRowCount} rows in an empty file, which the caller closes. */
+    public void setTemporaryFile(FileChannel file, int groupRowCount) {
+        spill = new RowGroupSpill(file, types, layout.bufferBytes / 3);
+        rowGroupRowCount = groupRowCount;
     }
 
     /** Copies the batch's rows. */
@@ -88,10 +119,10 @@ public final class ParquetWriter {
                     batch.rowCount() - written, layout.pageRowCount - buffer.getRowCount() % layout.pageRowCount);
             buffer.appendRange(batch, written, count);
             written += count;
-            if (buffer.getRowCount() == rowGroupRowCount) {
-                writeRowGroup(buffer.getBatch());
+            if (buffer.getRowCount() == bufferRowCount) {
+                writeFullBuffer();
                 buffer.clear();
-            } else if (buffer.getRetainedBytes() > Math.max(1L << 24, (long) MAX_BUFFER_RATIO * layout.rowGroupBytes)) {
+            } else if (buffer.getRetainedBytes() > Math.max(1L << 24, (long) MAX_BUFFER_RATIO * layout.bufferBytes)) {
                 writeRowGroup(buffer.build());
             }
         }
@@ -119,35 +150,77 @@ public final class ParquetWriter {
      */
     public FileEntry.Builder finishIndexed(int[] childOffsets) throws IOException {
         writeRowGroup(buffer.build());
-        PageDirectoryBuilder directory = new PageDirectoryBuilder(columns, layout.pageRowCount, indexedChunks);
-        byte[] bytes = directory.build(childOffsets).toBytes();
+        PageDirectoryWriter directory = new PageDirectoryWriter(columns, layout.pageRowCount, indexedChunks);
+        byte[] bytes = directory
+                .writeBlocks(output, childOffsets, rowCopyWriter.getIndexBlocks())
+                .toByteArray();
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setRowCount(Math.toIntExact(rowCount))
                 .addAllColumns(directory.summarizeColumns())
                 .setDirectoryOffset(output.getCount())
                 .setDirectoryLength(bytes.length)
-                .setDirectoryChecksum(PageDirectory.computeChecksum(bytes, bytes.length));
+                .setDirectoryChecksum(Checksums.computeCrc32(bytes, bytes.length));
         metadata.put(
                 "skyshard.page_directory",
-                "version=" + PageDirectory.FORMAT_VERSION + ",offset=" + output.getCount() + ",length=" + bytes.length);
+                "version=" + DirectoryRoot.FORMAT_VERSION + ",offset=" + output.getCount() + ",length=" + bytes.length);
         output.write(bytes);
         writeFooter();
         return entry.setSize(output.getCount());
     }
 
-    private void writeRowGroup(Batch rows) throws IOException {
-        if (rows.rowCount() == 0) {
+    private void writeFullBuffer() throws IOException {
+        Batch rows = buffer.getBatch();
+        if (spill == null || spill.getRowCount() + rows.rowCount() >= rowGroupRowCount || spill.isFull()) {
+            writeRowGroup(rows);
+        } else {
+            writeRowCopy(rows);
+            spill.addPart(rows);
+        }
+    }
+
+    private void writeRowCopy(Batch rows) throws IOException {
+        if (layout.rowCopy) {
+            rowCopyWriter.writeRows(rows);
+        }
+    }
+
+    /** Writes the spilled rows and then {@code lastRows} as one row group. */
+    private void writeRowGroup(Batch lastRows) throws IOException {
+        int groupRowCount = lastRows.rowCount() + (spill == null ? 0 : spill.getRowCount());
+        if (groupRowCount == 0) {
             return;
         }
+        writeRowCopy(lastRows);
         long offset = output.getCount();
         List<WrittenChunk> chunks = new ArrayList<>();
-        for (int column = 0; column < columns.size(); column++) {
-            chunks.add(chunkWriter.writeChunk(columns.get(column), rows.getColumn(column), rows.rowCount()));
+        if (spill != null && spill.getRowCount() > 0) {
+            spill.drainColumns(lastRows, (column, values) -> chunks.add(writeChunk(column, values, groupRowCount)));
+        } else {
+            for (int column = 0; column < columns.size(); column++) {
+                chunks.add(writeChunk(column, lastRows.getColumn(column), groupRowCount));
+            }
         }
-        addRowGroup(chunks.stream().map(WrittenChunk::metadata).toList(), offset, rows.rowCount());
+        addRowGroup(chunks.stream().map(WrittenChunk::metadata).toList(), offset, groupRowCount);
         if (layout.indexed) {
             indexedChunks.add(chunks);
         }
+    }
+
+    /** The offsets of the chunk's page indexes are relative until {@link #writePageIndexes}. */
+    private WrittenChunk writeChunk(int column, ColumnVector values, int groupRowCount) throws IOException {
+        WrittenChunk chunk = chunkWriter.writeChunk(columns.get(column), values, groupRowCount);
+        if (layout.indexed) {
+            ColumnIndex index = chunk.columnIndex();
+            if (index != null) {
+                int offset = columnIndexes.size();
+                Util.writeColumnIndex(index, columnIndexes);
+                chunk.metadata().setColumn_index_offset(offset).setColumn_index_length(columnIndexes.size() - offset);
+            }
+            int offset = offsetIndexes.size();
+            Util.writeOffsetIndex(chunk.offsetIndex(), offsetIndexes);
+            chunk.metadata().setOffset_index_offset(offset).setOffset_index_length(offsetIndexes.size() - offset);
+        }
+        return chunk.dropIndexes();
     }
 
     private void addRowGroup(List<ColumnChunk> chunks, long offset, int groupRowCount) {
@@ -158,20 +231,16 @@ public final class ParquetWriter {
     }
 
     private void writePageIndexes() throws IOException {
-        List<WrittenChunk> chunks = indexedChunks.stream().flatMap(List::stream).toList();
-        for (WrittenChunk chunk : chunks) {
-            ColumnIndex index = chunk.columnIndex();
-            if (index != null) {
-                long offset = output.getCount();
-                Util.writeColumnIndex(index, output);
-                chunk.metadata().setColumn_index_offset(offset).setColumn_index_length(countBytesSince(offset));
+        for (WrittenChunk chunk : Iterables.concat(indexedChunks)) {
+            ColumnChunk location = chunk.metadata();
+            if (location.isSetColumn_index_offset()) {
+                location.setColumn_index_offset(output.getCount() + location.getColumn_index_offset());
             }
+            location.setOffset_index_offset(
+                    output.getCount() + columnIndexes.size() + location.getOffset_index_offset());
         }
-        for (WrittenChunk chunk : chunks) {
-            long offset = output.getCount();
-            Util.writeOffsetIndex(chunk.offsetIndex(), output);
-            chunk.metadata().setOffset_index_offset(offset).setOffset_index_length(countBytesSince(offset));
-        }
+        columnIndexes.writeTo(output);
+        offsetIndexes.writeTo(output);
     }
 
     private void writeFooter() throws IOException {
@@ -189,9 +258,5 @@ public final class ParquetWriter {
         tail.writeBytes(MAGIC);
         tail.writeTo(output);
         output.flush();
-    }
-
-    private int countBytesSince(long offset) {
-        return Math.toIntExact(output.getCount() - offset);
     }
 }

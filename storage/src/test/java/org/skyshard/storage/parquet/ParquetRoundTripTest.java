@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -22,13 +24,13 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
@@ -154,13 +156,13 @@ class ParquetRoundTripTest {
         byte[] file = output.toByteArray();
         PageDirectory pages = openTable(file, entry).getDirectory();
         assertThat(pages.getRowGroupCount()).isGreaterThan(1);
-        byte[] predictedFile = new byte[file.length];
-        System.arraycopy(
-                file,
-                (int) entry.getDirectoryOffset(),
+        byte[] predictedFile = file.clone();
+        Arrays.fill(
                 predictedFile,
-                (int) entry.getDirectoryOffset(),
-                entry.getDirectoryLength());
+                0,
+                (int) pages.getExtent(pages.getColumnCount() - 1, pages.getRowGroupCount() - 1)
+                        .getEnd(),
+                (byte) 0);
         // The columns without NULL: a consecutive dictionary is read only for a page with NULL rows.
         for (int column = 0; column < table.columns.size(); column += 5) {
             int first = random.nextInt(3000);
@@ -179,26 +181,90 @@ class ParquetRoundTripTest {
         }
     }
 
-    @Test
-    void readsVersionOneDirectoriesWithTheirCrc32Checksums() throws IOException {
-        ColumnVector values = new LongColumn(new Random(3).longs(100).toArray(), null);
-        Table table = new Table(List.of(new ColumnSchema("id", DataType.BIGINT)), new Batch(100, List.of(values)));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 64, 321, 3001})
+    void rowCopyHoldsTheSameRows(int rowCount) throws IOException {
+        Random random = new Random(rowCount);
+        Table table = generateTable(random, rowCount);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        FileEntry.Builder entry = writeIndexed(table, output, new Random(3));
+        FileEntry.Builder entry = writeIndexed(table, output, random);
+        TableData rowCopy = openTable(output.toByteArray(), entry).openRowCopy();
+        List<ColumnReader> readers = IntStream.range(0, table.columns.size())
+                .mapToObj(rowCopy::openColumn)
+                .toList();
+        for (int attempt = 0; attempt < 6; attempt++) {
+            int first = attempt == 0 ? 0 : random.nextInt(rowCount);
+            int count = attempt == 0 ? rowCount : random.nextInt(Math.min(rowCount - first, 700) + 1);
+            int[] rows = IntStream.range(0, count)
+                    .filter(_ -> random.nextInt(30) == 0)
+                    .toArray();
+            for (int column = 0; column < readers.size(); column++) {
+                ColumnVector expected = table.rows.getColumn(column);
+                ColumnVector sparse = readers.get(column).readRows(first, count, rows, rows.length);
+                assertThat(Arrays.stream(rows).mapToObj(sparse::getObject).toList())
+                        .isEqualTo(Arrays.stream(rows)
+                                .mapToObj(row -> expected.getObject(first + row))
+                                .toList());
+            }
+            for (int column = 0; column < readers.size(); column++) {
+                assertThat(toList(readers.get(column).read(first, count), 0, count))
+                        .as(table.columns.get(column).name())
+                        .isEqualTo(toList(table.rows.getColumn(column), first, count));
+            }
+        }
+    }
+
+    @Test
+    void detectsDamageInEveryByteOfTheRowCopy() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        FileEntry.Builder entry = writeIndexed(generateTable(new Random(3), 2), output, new Random(3));
         byte[] file = output.toByteArray();
-        PageEntry page = openTable(file, entry).getDirectory().getPage(0, 0);
+        PageDirectory.Extent records = openTable(file, entry).getDirectory().findRowExtent(0, 2);
+        int indexBytes = 3 * Integer.BYTES;
+        for (int offset = (int) records.offset(); offset < records.getEnd() + indexBytes; offset++) {
+            file[offset] ^= 1;
+            assertThatThrownBy(() ->
+                            openTable(file, entry).openRowCopy().openColumn(0).read(0, 2))
+                    .hasMessageContaining("checksum mismatch");
+            file[offset] ^= 1;
+        }
+    }
 
-        LittleEndian.putInt(file, (int) entry.getDirectoryOffset(), 1);
-        assertThatThrownBy(() -> openTable(file, entry).openColumn(0).read(0, 100))
-                .hasMessageContaining("page checksum mismatch");
+    @Test
+    void readsAnyRangeOfChildOffsets() throws IOException {
+        Random random = new Random(1);
+        int[] offsets = IntStream.concat(IntStream.of(0), random.ints(12_288, 0, 9000))
+                .sorted()
+                .toArray();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(
+                output, List.of(new ColumnSchema("id", DataType.BIGINT)), Map.of(), new Layout(64, 0, true));
+        ColumnVector ids = new LongColumn(random.longs(60_000).toArray(), null);
+        writer.write(new Batch(60_000, List.of(ids)));
+        FileEntry.Builder entry = writer.finishIndexed(offsets);
+        byte[] file = output.toByteArray();
+        assertThat(toList(openTable(file, entry).openColumn(0).read(0, 60_000), 0, 60_000))
+                .isEqualTo(toList(ids, 0, 60_000));
+        assertThat(openTable(file, entry).getDirectory().getChildOffsets()).isEqualTo(offsets);
+        for (int attempt = 0; attempt < 200; attempt++) {
+            PageDirectory pages = openTable(file, entry).getDirectory();
+            int first = random.nextInt(offsets.length);
+            int end = random.nextInt(first, offsets.length);
+            assertThat(pages.getChildOffsets(first, end)).isEqualTo(Arrays.copyOfRange(offsets, first, end + 1));
+            assertThat(pages.findParent(first) + 1L)
+                    .isEqualTo(Arrays.stream(offsets)
+                            .filter(offset -> offset <= first)
+                            .count());
+            assertThat(pages.hasRowCopy()).isFalse();
+        }
+    }
 
-        CRC32 checksum = new CRC32();
-        checksum.update(file, (int) page.offset(), page.length());
-        // The directory ends with the 40-byte entries of the data page and the absent dictionary.
-        int checksumOffset = (int) entry.getDirectoryOffset() + entry.getDirectoryLength() - 2 * 40 + 12;
-        LittleEndian.putInt(file, checksumOffset, (int) checksum.getValue());
-        assertThat(toList(openTable(file, entry).openColumn(0).read(0, 100), 0, 100))
-                .isEqualTo(toList(values, 0, 100));
+    @Test
+    void refusesAnUnknownDirectoryVersion() {
+        byte[] root = {4, 0, 0, 0};
+        FileEntry.Builder entry =
+                FileEntry.newBuilder().setDirectoryChecksum(Checksums.computeCrc32(root, root.length));
+        assertThatThrownBy(() -> new DirectoryRoot(root, entry)).hasMessageContaining("page directory version 4");
     }
 
     @Test
@@ -274,19 +340,36 @@ class ParquetRoundTripTest {
         }
     }
 
-    private static FileEntry.Builder writeIndexed(Table table, OutputStream output, Random random) throws IOException {
-        ParquetWriter writer = new ParquetWriter(output, table.columns, Map.of(), new Layout(320, 3 << 20, true));
-        for (int row = 0; row < table.rows.rowCount(); ) {
-            int count = Math.min(table.rows.rowCount() - row, random.nextInt(900));
-            writer.write(Batches.slice(table.rows, row, count));
-            row += count;
+    /** The buffer holds 3 pages, and a row group 3 buffers. */
+    private FileEntry.Builder writeIndexed(Table table, OutputStream output, Random random) throws IOException {
+        ParquetWriter writer = new ParquetWriter(output, table.columns, Map.of(), new Layout(320, 2 << 20, true, true));
+        try (FileChannel spill = FileChannel.open(
+                Files.createTempFile(directory, "spill", ""), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            writer.setTemporaryFile(spill, 2500);
+            for (int row = 0; row < table.rows.rowCount(); ) {
+                int count = Math.min(table.rows.rowCount() - row, random.nextInt(900));
+                writer.write(Batches.slice(table.rows, row, count));
+                row += count;
+            }
+            return writer.finishIndexed(new int[0]);
         }
-        return writer.finishIndexed(new int[0]);
     }
 
-    private static ParquetTable openTable(byte[] file, FileEntry.Builder entry) {
+    private static ParquetTable openTable(byte[] file, FileEntry.Builder entry) throws IOException {
         int start = (int) entry.getDirectoryOffset();
-        PageDirectory pages = PageDirectory.parse(Arrays.copyOfRange(file, start, start + entry.getDirectoryLength()));
+        DirectoryRoot root =
+                new DirectoryRoot(Arrays.copyOfRange(file, start, start + entry.getDirectoryLength()), entry);
+        PageDirectory pages = new PageDirectory("file", root, new BlockCache(0), new RangeReader() {
+            @Override
+            public void readRange(long offset, int length, byte[] target) {
+                System.arraycopy(file, (int) offset, target, 0, length);
+            }
+
+            @Override
+            public RuntimeException reportCorruption(IOException cause) {
+                return new UncheckedIOException(cause);
+            }
+        });
         return new ParquetTable(pages, new PageSource() {
             @Override
             public void readPage(int column, int rowGroup, long offset, int length, byte[] target) {
