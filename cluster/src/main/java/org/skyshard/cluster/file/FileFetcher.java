@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 
 /** Copies files from peers into the local store. A copy becomes visible only after it is verified and durable. */
 public final class FileFetcher {
@@ -27,14 +28,15 @@ public final class FileFetcher {
      * Copies a file from the first source that has it intact.
      *
      * @param sources consumed only as far as needed
+     * @param ioClass applies to the source's disk and to the local one
      * @param throttle receives the size of each transferred block, and may block
      */
-    public void fetchFile(FileInfo file, Iterator<NodeInfo> sources, IntConsumer throttle) {
+    public void fetchFile(FileInfo file, Iterator<NodeInfo> sources, IoClass ioClass, IntConsumer throttle) {
         List<String> failures = new ArrayList<>();
         while (sources.hasNext()) {
             NodeInfo source = sources.next();
             try {
-                copyFromSource(file, source, throttle);
+                copyFromSource(file, source, ioClass, throttle);
                 return;
             } catch (SkyshardException failure) {
                 if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
@@ -51,9 +53,9 @@ public final class FileFetcher {
     }
 
     /** Copies a file from one source; fails with CORRUPT_DATA if the file is missing or damaged there. */
-    public void copyFromSource(FileInfo file, NodeInfo source, IntConsumer throttle) {
-        try (InputStream input = remoteFiles.openRange(source, file.name(), 0, -1);
-                PendingFile output = store.createFile(file.name())) {
+    public void copyFromSource(FileInfo file, NodeInfo source, IoClass ioClass, IntConsumer throttle) {
+        try (InputStream input = remoteFiles.openRange(source, file.name(), 0, -1, ioClass);
+                PendingFile output = store.createFile(file.name(), ioClass)) {
             CRC32C checksum = new CRC32C();
             byte[] buffer = new byte[Math.clamp(file.sizeBytes(), 1, FileBlocks.BLOCK_BYTES)];
             long sizeBytes = 0;

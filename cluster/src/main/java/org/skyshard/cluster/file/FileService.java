@@ -2,6 +2,7 @@ package org.skyshard.cluster.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Enums;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 
 /** Serves a node's file store to its peers. */
 public final class FileService extends FileServiceGrpc.FileServiceImplBase {
@@ -59,7 +62,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     public void copyFile(CopyFileRequest request, StreamObserver<EmptyMessage> observer) {
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
-            if (store.isIntact(file, _ -> {})) {
+            if (store.isIntact(file, IoClass.RESULT, _ -> {})) {
                 store.syncFiles(List.of(file));
             } else {
                 fetcher.fetchFile(
@@ -67,6 +70,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
                         request.getSourcesList().stream()
                                 .map(NodeInfo::fromMessage)
                                 .iterator(),
+                        IoClass.RESULT,
                         _ -> {});
             }
             return EmptyMessage.getDefaultInstance();
@@ -77,7 +81,9 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     public void verifyFile(VerifyFileRequest request, StreamObserver<VerifyFileResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
-            boolean intact = request.getVerifyChecksum() ? store.isIntact(file, _ -> {}) : store.hasExpectedSize(file);
+            boolean intact = request.getVerifyChecksum()
+                    ? store.isIntact(file, IoClass.RESULT, _ -> {})
+                    : store.hasExpectedSize(file);
             return VerifyFileResponse.newBuilder().setIntact(intact).build();
         });
     }
@@ -102,7 +108,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             this.observer = observer;
             name = request.getName();
             offset = request.getOffset();
-            channel = FileChannel.open(store.resolvePath(name), StandardOpenOption.READ);
+            channel = DiskFiles.openChannel(
+                    store.resolvePath(name),
+                    Enums.getIfPresent(IoClass.class, request.getIoClass()).or(IoClass.RESULT),
+                    StandardOpenOption.READ);
             endOffset = request.getLength() < 0 ? channel.size() : offset + request.getLength();
         }
 

@@ -22,6 +22,7 @@ import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 
 /** {@link RemoteFiles} over the file service. A call also ends when its node leaves the membership or is unreachable. */
 public final class GrpcRemoteFiles implements RemoteFiles {
@@ -40,11 +41,12 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     }
 
     @Override
-    public InputStream openRange(NodeInfo node, String name, long offset, long length) {
+    public InputStream openRange(NodeInfo node, String name, long offset, long length, IoClass ioClass) {
         ReadFileRequest request = ReadFileRequest.newBuilder()
                 .setName(name)
                 .setOffset(offset)
                 .setLength(length)
+                .setIoClass(ioClass.name())
                 .build();
         return new RemoteFileStream(
                 createStub(node).readFile(request), node, () -> checkAvailable(node), STALL_TIMEOUT);

@@ -22,6 +22,8 @@ import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 
 /** {@link FileStore} in the directory {@code files} of a data directory; {@code tmp} holds uncommitted files. */
 public final class LocalFileStore implements FileStore {
@@ -99,8 +101,12 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public PendingFile createFile(String name) {
+        return createFile(name, IoClass.RESULT);
+    }
+
+    PendingFile createFile(String name, IoClass ioClass) {
         try {
-            return new LocalPendingFile(name, resolvePath(name), createTemporaryPath());
+            return new LocalPendingFile(name, resolvePath(name), createTemporaryPath(), ioClass);
         } catch (IOException failure) {
             throw convertFailure(name, failure);
         }
@@ -124,7 +130,7 @@ public final class LocalFileStore implements FileStore {
     @Override
     public FileInfo commitFile(Path temporaryPath, String name) {
         try {
-            FileInfo file = readFileInfo(name, temporaryPath, _ -> {});
+            FileInfo file = readFileInfo(name, temporaryPath, IoClass.RESULT, _ -> {});
             syncPath(temporaryPath);
             moveDurably(temporaryPath, resolvePath(name));
             return file;
@@ -136,7 +142,7 @@ public final class LocalFileStore implements FileStore {
     @Override
     public FileInfo computeFileInfo(String name) {
         try {
-            return readFileInfo(name, resolvePath(name), _ -> {});
+            return readFileInfo(name, resolvePath(name), IoClass.RESULT, _ -> {});
         } catch (IOException failure) {
             throw convertFailure(name, failure);
         }
@@ -152,10 +158,10 @@ public final class LocalFileStore implements FileStore {
     }
 
     /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
-    public boolean isIntact(FileInfo expected, IntConsumer throttle) {
+    public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle) {
         try {
             return hasExpectedSize(expected)
-                    && readFileInfo(expected.name(), resolvePath(expected.name()), throttle)
+                    && readFileInfo(expected.name(), resolvePath(expected.name()), ioClass, throttle)
                             .equals(expected);
         } catch (IOException _) {
             return false;
@@ -217,8 +223,9 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    private static FileInfo readFileInfo(String name, Path path, IntConsumer throttle) throws IOException {
-        try (InputStream input = Files.newInputStream(path)) {
+    private static FileInfo readFileInfo(String name, Path path, IoClass ioClass, IntConsumer throttle)
+            throws IOException {
+        try (InputStream input = DiskFiles.newInputStream(path, ioClass)) {
             CRC32C checksum = new CRC32C();
             byte[] buffer = new byte[Math.clamp(Files.size(path), 1, FileBlocks.BLOCK_BYTES)];
             long sizeBytes = 0;
@@ -252,11 +259,12 @@ public final class LocalFileStore implements FileStore {
         /** After a failed write the file has a gap, so it must not be committed. */
         private boolean writeFailed;
 
-        LocalPendingFile(String name, Path destination, Path temporaryPath) throws IOException {
+        LocalPendingFile(String name, Path destination, Path temporaryPath, IoClass ioClass) throws IOException {
             this.name = name;
             this.destination = destination;
             this.temporaryPath = temporaryPath;
-            channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            channel = DiskFiles.openChannel(
+                    temporaryPath, ioClass, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         }
 
         @Override

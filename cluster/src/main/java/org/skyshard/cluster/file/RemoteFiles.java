@@ -4,11 +4,12 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.function.Predicate;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.io.IoClass;
 
 /** Blocking operations on another node's {@link FileStore}. A transfer fails when it stalls. Thread-safe. */
 public interface RemoteFiles {
     /** Streams a byte range, verifying the transfer but not the file. A length of -1 reads to the end. */
-    InputStream openRange(NodeInfo node, String name, long offset, long length);
+    InputStream openRange(NodeInfo node, String name, long offset, long length, IoClass ioClass);
 
     /** Stores a file durably on {@code node}. */
     FileInfo putFile(NodeInfo node, String name, byte[] data);

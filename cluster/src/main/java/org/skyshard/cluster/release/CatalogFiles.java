@@ -23,6 +23,7 @@ import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.ReleaseManifest;
 import org.skyshard.storage.StoredFile;
 
@@ -180,9 +181,13 @@ final class CatalogFiles {
     private byte[] readFile(FileReferenceMessage reference) {
         FileInfo file = FileInfo.fromMessage(reference);
         try {
-            if (!services.files().isIntact(file, _ -> {})) {
+            if (!services.files().isIntact(file, IoClass.RESULT, _ -> {})) {
                 services.fetcher()
-                        .fetchFile(file, services.iterateSharedFileSources(reference.getHolderIdsList()), _ -> {});
+                        .fetchFile(
+                                file,
+                                services.iterateSharedFileSources(reference.getHolderIdsList()),
+                                IoClass.RESULT,
+                                _ -> {});
             }
             byte[] data = Files.readAllBytes(services.files().resolvePath(file.name()));
             file.checkContent(FileInfo.describeBytes(file.name(), data));

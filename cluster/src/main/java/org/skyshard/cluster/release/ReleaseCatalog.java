@@ -62,7 +62,8 @@ public interface ReleaseCatalog {
      * Changes a LOADING release to STAGED. Every unit's files must be durable on its replicas, and replicated tables
      * on at least one worker; this call verifies the sizes and copies whatever is missing. Idempotent.
      *
-     * @throws SkyshardException CONFLICT if the name does not belong to the load that wrote this manifest
+     * @throws SkyshardException CONFLICT if the name does not belong to the load that wrote this manifest;
+     *     CORRUPT_DATA if a missing or damaged file has no intact source; UNAVAILABLE if a worker is down
      */
     void stageRelease(ReleaseManifest manifest, Placement placement);
 

@@ -113,9 +113,13 @@ final class ReleaseStager {
                 .forEachRemaining(holder -> manifest.getReplicatedFiles()
                         .forEach(file ->
                                 services.remoteFiles().copyFile(holder, CatalogFiles.describeFile(file), sources)));
+        ReleaseRecord loading =
+                release.toBuilder().setState(ReleaseState.LOADING.name()).build();
+        List<VerifyReplicasResponse> responses = List.of();
         List<String> problems = List.of();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            problems = verifyOnWorkers(release, placement).stream()
+            responses = verifyOnWorkers(loading, placement);
+            problems = responses.stream()
                     .flatMap(response -> response.getUnrepairedList().stream())
                     .toList();
             if (problems.isEmpty()) {
@@ -133,7 +137,9 @@ final class ReleaseStager {
             Concurrency.sleepFor(Duration.ofMillis(500));
         }
         throw new SkyshardException(
-                ErrorCode.UNAVAILABLE,
+                responses.stream().anyMatch(VerifyReplicasResponse::getHasDamagedFiles)
+                        ? ErrorCode.CORRUPT_DATA
+                        : ErrorCode.UNAVAILABLE,
                 "release " + manifest.getName() + " is not durable on all replicas: "
                         + String.join("; ", problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
     }

@@ -17,8 +17,9 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 
-/** Restores the missing and damaged files of a replica from peers. Thread-safe. */
+/** Restores the missing and damaged files of a replica from peers, at the rate that both disks' schedulers allow. Thread-safe. */
 final class ReplicaFetcher {
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
@@ -33,7 +34,8 @@ final class ReplicaFetcher {
     ReplicaFetcher(ReleaseServices services, Consumer<String> invalidationListener) {
         this.services = services;
         this.invalidationListener = invalidationListener;
-        rateLimiter = RateLimiter.create((double) services.settings().getBytes("repair.bytes_per_second", 64 << 20));
+        rateLimiter =
+                RateLimiter.create((double) services.settings().getBytes("repair.bytes_per_second", Long.MAX_VALUE));
     }
 
     /**
@@ -46,7 +48,7 @@ final class ReplicaFetcher {
     void restoreReplica(
             ReplicaInventory inventory, LocalReplica replica, List<String> preferredIds, IntConsumer progressListener) {
         for (ReplicaFile file : replica.getFiles()) {
-            if (file.getState() == ReplicaFile.State.SUSPECT && file.verifyChecksum(progressListener)) {
+            if (file.getState() == ReplicaFile.State.SUSPECT && file.verifyChecksum(IoClass.REPAIR, progressListener)) {
                 invalidationListener.accept(file.getInfo().name());
             }
         }
@@ -88,7 +90,7 @@ final class ReplicaFetcher {
             NodeInfo source = acquireSource(candidates.isEmpty() ? List.of(fallbacks.next()) : candidates);
             candidates.remove(source);
             try {
-                services.fetcher().copyFromSource(file, source, throttle);
+                services.fetcher().copyFromSource(file, source, IoClass.REPAIR, throttle);
                 services.counters().getCounter("repaired_files").increment();
                 services.counters().getCounter("repaired_bytes").add(file.sizeBytes());
                 return;

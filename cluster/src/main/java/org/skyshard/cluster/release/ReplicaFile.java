@@ -3,6 +3,7 @@ package org.skyshard.cluster.release;
 import java.util.function.IntConsumer;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.io.IoClass;
 
 /** One file of a replica on this worker, and what is known of its contents. Thread-safe. */
 final class ReplicaFile {
@@ -47,9 +48,9 @@ final class ReplicaFile {
     }
 
     /** Reads the whole file, and returns whether it matches its checksum. */
-    boolean verifyChecksum(IntConsumer throttle) {
+    boolean verifyChecksum(IoClass ioClass, IntConsumer throttle) {
         State previous = state;
-        boolean intact = store.isIntact(info, throttle);
+        boolean intact = store.isIntact(info, ioClass, throttle);
         synchronized (this) {
             // Otherwise the file was replaced or reported during the read.
             if (state == previous) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.common.io.IoClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,7 @@ final class ReplicaScrubber implements AutoCloseable {
                             return;
                         }
                         if (services.files().hasExpectedSize(file)
-                                && !services.files().isIntact(file, rate::acquire)) {
+                                && !services.files().isIntact(file, IoClass.SCRUB, rate::acquire)) {
                             LOG.warn("file {} failed its checksum", file.name());
                             damageListener.accept(file.name());
                         }

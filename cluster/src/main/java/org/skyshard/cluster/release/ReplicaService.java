@@ -1,11 +1,15 @@
 package org.skyshard.cluster.release;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,11 +32,13 @@ import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 
 /** Answers other nodes' questions about a worker's replicas. */
 final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     private static final int MAX_REPORTED_LINES = 100;
     private static final int VERIFICATION_THREADS = 4;
+    private static final int MAX_REMEMBERED_LOADS = 4;
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
@@ -47,6 +53,10 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("unit-verifier").factory());
 
+    /** The files that an attempt to stage a release has checksummed and synced, so that the next attempt reads none again. */
+    private final LoadingCache<String, Set<FileInfo>> durableFilesByLoad =
+            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_LOADS).build(_ -> ConcurrentHashMap.newKeySet());
+
     ReplicaService(ReleaseServices services, CatalogFiles catalogFiles, ReplicaReconciler reconciler) {
         this.services = services;
         this.catalogFiles = catalogFiles;
@@ -60,13 +70,17 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     services,
                     catalogFiles,
                     release.toBuilder().clearTargetPlacement().build());
+            Set<FileInfo> durableFiles = CatalogSnapshot.getState(release) == ReleaseState.LOADING
+                    ? durableFilesByLoad.get(release.getDirectory())
+                    : ConcurrentHashMap.newKeySet();
             Context call = Context.current();
             List<Callable<VerifyReplicasResponse>> checks = new ArrayList<>();
             for (LocalReplica replica : inventory.getReplicas()) {
                 for (ReplicaFile file : replica.getFiles()) {
                     checks.add(() -> call.isCancelled()
                             ? VerifyReplicasResponse.getDefaultInstance()
-                            : verifyFile(file.getInfo(), () -> inventory.iterateSources(replica.getUnit())));
+                            : verifyFile(
+                                    file.getInfo(), durableFiles, () -> inventory.iterateSources(replica.getUnit())));
                 }
             }
             VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
@@ -95,7 +109,8 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     public void verifyUnit(VerifyUnitRequest request, StreamObserver<VerifyFileResponse> observer) {
         Context call = Context.current();
         Predicate<ReplicaFile> isIntact = file -> file.isVerified()
-                && (!request.getVerifyChecksums() || (!call.isCancelled() && file.verifyChecksum(_ -> {})));
+                && (!request.getVerifyChecksums()
+                        || (!call.isCancelled() && file.verifyChecksum(IoClass.SCRUB, _ -> {})));
         Executor executor = request.getVerifyChecksums() ? checksumExecutor : Runnable::run;
         executor.execute(() -> RpcErrors.sendResponse(
                 observer,
@@ -115,15 +130,20 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
     }
 
-    private VerifyReplicasResponse verifyFile(FileInfo file, Supplier<Iterator<NodeInfo>> sources) {
-        if (services.files().isIntact(file, _ -> {})) {
+    private VerifyReplicasResponse verifyFile(
+            FileInfo file, Set<FileInfo> durableFiles, Supplier<Iterator<NodeInfo>> sources) {
+        if (durableFiles.contains(file) && services.files().hasExpectedSize(file)) {
+            return VerifyReplicasResponse.getDefaultInstance();
+        }
+        if (services.files().isIntact(file, IoClass.LOAD, _ -> {})) {
             services.files().syncFiles(List.of(file));
+            durableFiles.add(file);
             return VerifyReplicasResponse.getDefaultInstance();
         }
         String problem = services.localNode().id() + ": " + file.name()
                 + (services.files().containsFile(file.name()) ? " was damaged" : " was missing");
         try {
-            services.fetcher().fetchFile(file, sources.get(), _ -> {});
+            services.fetcher().fetchFile(file, sources.get(), IoClass.REPAIR, _ -> {});
             reconciler.recordRepair(file.name());
             return VerifyReplicasResponse.newBuilder()
                     .addRepaired(problem + " and is repaired")
@@ -131,6 +151,7 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         } catch (SkyshardException failure) {
             reconciler.recordDamage(file.name());
             return VerifyReplicasResponse.newBuilder()
+                    .setHasDamagedFiles(true)
                     .addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage())
                     .build();
         }

@@ -21,6 +21,7 @@ import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 
 class ReplicatedFilesTest {
     private final byte[] data = new byte[20_000_001];
@@ -116,8 +117,8 @@ class ReplicatedFilesTest {
         NodeInfo worker = cluster.getNode("worker-0").getLocalNode();
         RemoteFiles remoteFiles = coordinator.getRemoteFiles();
         remoteFiles.putFile(worker, "part", data);
-        try (InputStream range = remoteFiles.openRange(worker, "part", 5, 300_000);
-                InputStream missing = remoteFiles.openRange(worker, "absent", 0, -1)) {
+        try (InputStream range = remoteFiles.openRange(worker, "part", 5, 300_000, IoClass.RESULT);
+                InputStream missing = remoteFiles.openRange(worker, "absent", 0, -1, IoClass.RESULT)) {
             assertThat(range.readAllBytes()).isEqualTo(Arrays.copyOfRange(data, 5, 300_005));
             assertThatThrownBy(missing::read)
                     .isInstanceOfSatisfying(
