@@ -27,7 +27,7 @@ public final class DiskFiles {
             return new ScheduledChannel(
                     channel,
                     path,
-                    IoScheduler.findScheduler(path),
+                    IoScheduler.findScheduler(path.toAbsolutePath().resolveSibling(".")),
                     ioClass,
                     List.of(options).contains(DIRECT));
         } catch (IOException | RuntimeException e) {
