@@ -15,6 +15,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.ColumnNames;
+import org.skyshard.ingest.reader.DateOrder;
 import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
 import org.skyshard.ingest.reader.HivePartitions;
@@ -64,6 +65,7 @@ public final class InputSplits {
                 split.getStartByte(),
                 split.getEndByte(),
                 split.getDecimalComma(),
+                DateOrder.values()[split.getDateOrder()],
                 split.getColumnar());
     }
 
@@ -99,6 +101,7 @@ public final class InputSplits {
                     .setStartByte(split.startByte())
                     .setEndByte(split.endByte())
                     .setDecimalComma(split.decimalComma())
+                    .setDateOrder(split.dateOrder().ordinal())
                     .setColumnar(split.columnar()));
         }
         return result.build();

@@ -92,7 +92,6 @@ public final class TapServer implements AutoCloseable {
         ProtocolContext context = new ProtocolContext(
                 addResource(new UploadReader(
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
-                        uploadDirectory,
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
                 new ResultSender(addResource(new ResultStreamer(
@@ -105,7 +104,11 @@ public final class TapServer implements AutoCloseable {
         backend.getJobService().setOutcomeListener(context.recorder()::recordJobOutcome);
         Router router = new Router(
                 authenticator,
-                new RequestSettings(configuration.publicUrl(), uploadDirectory, maxUploadBytes),
+                new RequestSettings(
+                        configuration.publicUrl(),
+                        uploadDirectory,
+                        new BufferBudget(Runtime.getRuntime().maxMemory() / 16),
+                        maxUploadBytes),
                 new ErrorDocuments(),
                 context.recorder()::countResponse);
         List.of(

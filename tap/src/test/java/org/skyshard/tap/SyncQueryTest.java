@@ -180,6 +180,19 @@ class SyncQueryTest extends ServerFixture {
         assertThatThrownBy(() -> client.executeQuery(query)).hasMessageContaining("limit of 20000000 decoded bytes");
     }
 
+    @Test
+    void readsUploadsWithoutTemporaryFiles() throws Exception {
+        server.close();
+        startServer(null);
+        Files.delete(directory.resolve("uploads"));
+        for (int rowCount : new int[] {2, 30_000}) {
+            Path file = Files.writeString(directory.resolve("ids.csv"), "id\n" + "9007199254740993\n".repeat(rowCount));
+            assertThat(client.executeQuery(new TapQuery("upload", "csv").withUpload("ids", file))
+                            .readCsvRows())
+                    .hasSize(rowCount);
+        }
+    }
+
     private static void writeCompressedIds(Path file, int rowCount) throws IOException {
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
             output.write(("id\n" + "9007199254740993\n".repeat(rowCount)).getBytes(ISO_8859_1));

@@ -2,10 +2,13 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ import org.skyshard.common.SkyshardException;
  * @param overflow true if MAXREC removed rows
  */
 public record TapResult(String release, long rowCount, boolean overflow, InputStream body) implements AutoCloseable {
+    private static final int MAXIMUM_FIELD_LENGTH = 1 << 29;
+
     /** Reads a CSV result without its header, and closes it. See {@link #forEachCsvRow}. */
     public List<List<@Nullable String>> readCsvRows() {
         List<List<@Nullable String>> rows = new ArrayList<>();
@@ -30,12 +35,14 @@ public record TapResult(String release, long rowCount, boolean overflow, InputSt
      * an empty string is null too, because both are written as {@code ""}.
      */
     public List<String> forEachCsvRow(Consumer<List<@Nullable String>> consumer) {
-        try (InputStreamReader input = new InputStreamReader(body, UTF_8)) {
-            CsvRowReader reader = new CsvRowReader(input);
-            List<@Nullable String> header = reader.readRow();
+        try (CsvReader<List<@Nullable String>> reader = CsvReader.builder()
+                .maxBufferSize(MAXIMUM_FIELD_LENGTH)
+                .build(new CsvRowHandler(), new InputStreamReader(body, UTF_8))) {
+            Iterator<List<@Nullable String>> rows = reader.iterator();
+            List<@Nullable String> header = rows.hasNext() ? rows.next() : null;
             long receivedCount = 0;
-            for (List<@Nullable String> row; (row = reader.readRow()) != null; receivedCount++) {
-                consumer.accept(row);
+            for (; rows.hasNext(); receivedCount++) {
+                consumer.accept(rows.next());
             }
             if (header == null || receivedCount != rowCount) {
                 throw new SkyshardException(
@@ -43,7 +50,7 @@ public record TapResult(String release, long rowCount, boolean overflow, InputSt
                         "incomplete result: rowCount=" + receivedCount + ", expected=" + rowCount);
             }
             return header.stream().map(String::valueOf).toList();
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result transfer was interrupted: " + e, e);
         }
     }

@@ -1,44 +1,92 @@
 package org.skyshard.ingest.reader;
 
-import dev.hardwood.reader.ParquetFileReader;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.Vectors;
 
 /**
- * Astropy writes a masked column to Parquet without NULLs: {@code x} holds arbitrary values in the masked rows, and a
- * BOOLEAN column {@code x.mask} marks them.
+ * Astropy writes a masked column to Parquet, and on request to FITS and ECSV, without NULLs: {@code x} holds arbitrary
+ * values where it is masked, and a column {@code x.mask} of Booleans, or of arrays of them, marks those.
  */
 final class AstropyMasks {
-    private static final String METADATA_KEY = "table_meta_yaml";
+    private static final String SUFFIX = ".mask";
 
-    private AstropyMasks() {}
+    private final List<ColumnSchema> fileColumns;
+    private final List<String> fileNames;
+    private final Set<String> maskNames;
 
-    /** Returns the index of each masked column's mask, by the column's index; empty unless astropy wrote the file. */
-    static Map<Integer, Integer> findMasks(ParquetFileReader reader, List<ParquetColumn> columns) {
-        Map<Integer, Integer> masks = new HashMap<>();
-        if (reader.getFileMetaData().keyValueMetadata().containsKey(METADATA_KEY)) {
-            List<String> names = columns.stream().map(ParquetColumn::getName).toList();
-            for (int column = 0; column < names.size(); column++) {
-                int mask = names.indexOf(names.get(column) + ".mask");
-                if (mask >= 0 && columns.get(mask).getType() == DataType.BOOLEAN) {
-                    masks.put(column, mask);
-                }
-            }
-        }
-        return masks;
+    /** A file has masks only if it has astropy's description of serialized columns. */
+    AstropyMasks(List<ColumnSchema> fileColumns, boolean hasAstropyMetadata) {
+        this.fileColumns = fileColumns;
+        fileNames = ColumnNames.getNames(fileColumns);
+        Set<String> names = hasAstropyMetadata ? Set.copyOf(fileNames) : Set.of();
+        maskNames = names.stream()
+                .map(name -> name + SUFFIX)
+                .filter(names::contains)
+                .collect(Collectors.toSet());
     }
 
-    static ColumnVector applyMask(ColumnVector values, BooleanColumn mask, int rowCount) {
-        ColumnBuilder builder = Vectors.createBuilder(values);
+    /** Returns the file's columns without the masks. */
+    List<ColumnSchema> getDataColumns() {
+        return fileColumns.stream()
+                .filter(column -> !maskNames.contains(column.name()))
+                .toList();
+    }
+
+    /** Returns the columns to read from the file: {@code columns}, and then their masks. */
+    List<ColumnSchema> addMasks(List<ColumnSchema> columns) {
+        List<ColumnSchema> storedColumns = new ArrayList<>(columns);
+        for (int column : findMaskedColumns(columns)) {
+            storedColumns.add(fileColumns.get(fileNames.indexOf(getMaskName(columns.get(column)))));
+        }
+        return storedColumns;
+    }
+
+    /** Returns a consumer of the columns of {@link #addMasks}, which passes {@code columns} to {@code consumer}. */
+    Consumer<Batch> createMaskingConsumer(List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        int[] maskedColumns = findMaskedColumns(columns);
+        return batch -> {
+            List<ColumnVector> vectors = new ArrayList<>(batch.columns().subList(0, columns.size()));
+            int maskIndex = columns.size();
+            for (int column : maskedColumns) {
+                vectors.set(
+                        column,
+                        applyMask(
+                                vectors.get(column),
+                                columns.get(column).type(),
+                                batch.getColumn(maskIndex++),
+                                batch.rowCount()));
+            }
+            consumer.accept(new Batch(batch.rowCount(), vectors));
+        };
+    }
+
+    private int[] findMaskedColumns(List<ColumnSchema> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(column -> !maskNames.isEmpty() && maskNames.contains(getMaskName(columns.get(column))))
+                .toArray();
+    }
+
+    private String getMaskName(ColumnSchema column) {
+        int index = ColumnNames.find(fileNames, column.name());
+        return (index < 0 ? column.name() : fileNames.get(index)) + SUFFIX;
+    }
+
+    private static ColumnVector applyMask(ColumnVector values, DataType type, ColumnVector mask, int rowCount) {
+        ColumnBuilder builder = ColumnBuilder.create(type);
         for (int row = 0; row < rowCount; row++) {
-            if (mask.isTrue(row)) {
+            if (Boolean.TRUE.equals(mask.getObject(row))) {
                 builder.appendNull();
+            } else if (mask.getObject(row) instanceof String flags && values.getObject(row) instanceof String array) {
+                builder.appendObject(ArrayText.applyMask(array, flags));
             } else {
                 builder.appendRow(values, row);
             }

@@ -16,7 +16,7 @@ import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
 
 /** Delimited text. Types are inferred from every row, so a late value never contradicts them. */
 final class CsvFormat implements TableFormat {
-    private static final long DEFAULT_SPLIT_BYTES = 32 << 20;
+    static final long DEFAULT_SPLIT_BYTES = 32 << 20;
 
     private final long splitBytes;
 
@@ -49,19 +49,17 @@ final class CsvFormat implements TableFormat {
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
+            DateOrder dateOrder = TypeInference.findDateOrder(inferences);
             List<ColumnSchema> columns = new ArrayList<>();
             Set<Integer> untypedColumns = new TreeSet<>();
             Map<Integer, String> typeErrors = new TreeMap<>();
             for (int column = 0; column < names.size(); column++) {
                 TypeInference inference = inferences.get(column);
-                MalformedValue malformed = inference.findMalformedValue(decimalComma);
+                MalformedValue malformed = inference.findMalformedValue(decimalComma, dateOrder);
                 if (malformed != null) {
-                    typeErrors.put(
-                            column,
-                            file.createError(malformed.row(), names.get(column), malformed.problem())
-                                    .getMessage());
+                    typeErrors.put(column, malformed.formatMessage(file, names.get(column)));
                 }
-                DataType type = inference.getType(decimalComma);
+                DataType type = inference.getType(decimalComma, dateOrder);
                 if (type == null) {
                     untypedColumns.add(column);
                 }
@@ -72,18 +70,15 @@ final class CsvFormat implements TableFormat {
                         "",
                         ""));
             }
-            return new FileLayout(columns, untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma));
+            return new FileLayout(
+                    columns, untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma, dateOrder));
         }
     }
 
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        try (CsvRows rows = new CsvRows(
-                file,
-                CsvHeaderDetector.detectHeader(file),
-                file.openRange(split.startByte(), split.endByte()),
-                split.startByte() == 0)) {
+        try (CsvRows rows = new CsvRows(file, CsvHeaderDetector.detectHeader(file), split)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
@@ -95,6 +90,8 @@ final class CsvFormat implements TableFormat {
                                     && !row.quoted().get(indexes[column])
                                     && TextValues.isNullText(field)) {
                         collector.append(column, null);
+                    } else if (type == DataType.TIMESTAMP) {
+                        collector.append(column, split.dateOrder().moveYearFirst(field.strip()));
                     } else {
                         collector.append(
                                 column,

@@ -45,12 +45,16 @@ final class CsvHeaderDetector {
     private final List<CsvRow> rows;
     /** The number of lines before the sample. */
     private final long lineOffset;
+    /** Whether the first row is neither indented nor followed by a comment. */
+    private final boolean hasPlainFirstRow;
 
     private CsvHeaderDetector(String text, long lineOffset, Delimiter delimiter) {
         this.delimiter = delimiter;
         this.lineOffset = lineOffset;
         sample = new CsvSample(text, delimiter);
         rows = sample.getRows();
+        hasPlainFirstRow =
+                !text.startsWith(" ") && text.lines().skip(1).limit(2).noneMatch(line -> line.startsWith("#"));
     }
 
     static CsvHeader detectHeader(TableFile file) throws IOException {
@@ -165,23 +169,28 @@ final class CsvHeaderDetector {
         while (countNames(rows.get(namesIndex)) <= width / 2) {
             namesIndex++;
         }
-        Comparator<CsvRow> ranking = Comparator.<CsvRow>comparingInt(
-                        row -> -Math.abs(sample.getFieldCount() - countNames(row)))
-                .thenComparingLong(HeaderRows::countCommonNames);
         for (int index = namesIndex + 1; index < rows.size(); index++) {
             CsvRow row = rows.get(index);
             if (HeaderRows.isRule(row)
                     || sample.countValues(row) > 0 && row.fields().size() == sample.getFieldCount()) {
                 break;
             }
-            if (sample.countLabels(row) > 0
-                    && sample.countValues(row) == 0
-                    && row.hasDistinctFields()
-                    && ranking.compare(row, rows.get(namesIndex)) > 0) {
+            if (isBetterHeader(row, rows.get(namesIndex))) {
                 namesIndex = index;
             }
         }
         return namesIndex;
+    }
+
+    private boolean isBetterHeader(CsvRow row, CsvRow previous) {
+        if (sample.countLabels(row) == 0 || sample.countValues(row) > 0 || !row.hasDistinctFields()) {
+            return false;
+        }
+        int widthGain = Math.abs(sample.getFieldCount() - countNames(previous))
+                - Math.abs(sample.getFieldCount() - countNames(row));
+        return widthGain >= 0 && sample.countCommonLabels(row) > sample.countCommonLabels(previous)
+                || widthGain > 0
+                        && (sample.countLabels(row) > 1 || previous.fields().size() != sample.getFieldCount());
     }
 
     /** In a row that names the last column, leading empty fields count as names: they are pandas' index levels. */
@@ -213,16 +222,19 @@ final class CsvHeaderDetector {
         boolean isRectangular = candidate.matchingRowCount() == rows.size();
         if (delimiter == Delimiter.SINGLE_SPACE) {
             return isRectangular
+                    && candidate.problem() == null
                     && rows.stream().anyMatch(row -> !row.getField(0).isEmpty());
+        }
+        if (names.lineNumber() <= lineOffset) {
+            return true;
         }
         boolean hasMeasurements = sample.getTypedColumnCount() > 1
                 || rows.stream()
                         .flatMap(row -> row.fields().stream().skip(1))
                         .anyMatch(field -> field.contains(".") && TextValues.isNumber(field));
-        return isRectangular
-                || names.lineNumber() <= lineOffset
-                || hasMeasurements
-                        && (candidate.problem() == null
-                                || rows.getFirst().fields().size() > 1);
+        return candidate.problem() == null
+                ? isRectangular || hasMeasurements
+                : isRectangular && lineOffset == 0
+                        || hasMeasurements && (rows.getFirst().fields().size() > 1 || !hasPlainFirstRow);
     }
 }

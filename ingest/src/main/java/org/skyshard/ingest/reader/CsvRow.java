@@ -70,7 +70,8 @@ record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
             String field = length == 0 ? "" : new String(buffer, offset, length);
             if (quoted) {
                 quotedFields.set(fields.size());
-                fields.add(field);
+                // TOPCAT's ASCII format escapes an apostrophe.
+                fields.add(delimiter == Delimiter.WHITESPACE ? field.replace("\\'", "'") : field);
             } else if (delimiter == Delimiter.WHITESPACE) {
                 TAB_SPLITTER.split(field).forEach(fields::add);
             } else if (delimiter != Delimiter.SPACES || length > 0) {

@@ -26,8 +26,8 @@ final class CsvRows implements AutoCloseable {
     private final Iterator<CsvRow> rows;
     private final List<String> names;
 
-    CsvRows(TableFile file, CsvHeader header) throws IOException {
-        this(file, header, file.openStream(), true);
+    CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
+        this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
     }
 
     /** Takes ownership of {@code bytes}, which start either at the start of the file or at a data row. */

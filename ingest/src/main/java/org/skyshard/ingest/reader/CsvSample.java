@@ -74,6 +74,13 @@ final class CsvSample {
         return countFields(row, FieldKind.TEXT);
     }
 
+    long countCommonLabels(CsvRow row) {
+        return typedColumns.stream()
+                .mapToObj(row::getField)
+                .filter(HeaderRows::isCommonName)
+                .count();
+    }
+
     private long countFields(CsvRow row, FieldKind kind) {
         return typedColumns.stream()
                 .filter(column -> classifyField(row, column) == kind)

@@ -63,7 +63,7 @@ final class CsvSplitter extends FilterInputStream {
         }
     }
 
-    List<FileSplit> createSplits(long rowCount, boolean decimalComma) {
+    List<FileSplit> createSplits(long rowCount, boolean decimalComma, DateOrder dateOrder) {
         firstRows.add(rowCount);
         startBytes.add(Long.MAX_VALUE);
         return IntStream.range(0, firstRows.size() - 1)
@@ -73,6 +73,7 @@ final class CsvSplitter extends FilterInputStream {
                         startBytes.getLong(split),
                         startBytes.getLong(split + 1),
                         decimalComma,
+                        dateOrder,
                         false))
                 .toList();
     }

@@ -8,14 +8,20 @@ package org.skyshard.ingest.reader;
  * @param columnar whether reading some columns costs nothing for the others
  */
 public record FileSplit(
-        long firstRow, long rowCount, long startByte, long endByte, boolean decimalComma, boolean columnar) {
+        long firstRow,
+        long rowCount,
+        long startByte,
+        long endByte,
+        boolean decimalComma,
+        DateOrder dateOrder,
+        boolean columnar) {
     /** A dictionary and two decoded pages of the usual size, which is at most 1 MB. */
     private static final long COLUMN_BUFFER_BYTES = 4 << 20;
 
     private static final int DECODED_VALUE_BYTES = 16;
 
     static FileSplit createWholeFile(long rowCount) {
-        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, false);
+        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, false);
     }
 
     /** Returns the heap that reading each column takes, in bytes; at least 1. */

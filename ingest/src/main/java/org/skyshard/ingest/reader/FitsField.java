@@ -10,8 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -179,15 +177,14 @@ final class FitsField {
             return decodeElement(bytes, offset, 0);
         }
         int elementCount = stringLength > 0 ? Math.ceilDiv(count, stringLength) : isComplex ? 2 * count : count;
-        return IntStream.range(0, elementCount)
-                .mapToObj(index -> Objects.toString(
-                        stringLength > 0
-                                ? decodeString(
-                                        bytes,
-                                        offset + index * stringLength,
-                                        Math.min(stringLength, count - index * stringLength))
-                                : decodeElement(bytes, offset, index)))
-                .collect(Collectors.joining(", ", "[", "]"));
+        return ArrayText.formatArray(
+                elementCount,
+                index -> stringLength > 0
+                        ? decodeString(
+                                bytes,
+                                offset + index * stringLength,
+                                Math.min(stringLength, count - index * stringLength))
+                        : decodeElement(bytes, offset, index));
     }
 
     private @Nullable Object decodeElement(ByteBuffer bytes, int arrayOffset, int index) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,19 +38,27 @@ final class FitsFormat implements TableFormat {
             long rowCount = Math.min(splitRowCount, table.rowCount() - firstRow);
             long startByte = table.dataOffset() + firstRow * table.rowBytes();
             splits.add(new FileSplit(
-                    firstRow, rowCount, startByte, startByte + rowCount * table.rowBytes(), false, false));
+                    firstRow,
+                    rowCount,
+                    startByte,
+                    startByte + rowCount * table.rowBytes(),
+                    false,
+                    DateOrder.UNKNOWN,
+                    false));
         }
-        return new FileLayout(
-                table.describeColumns().stream().map(FitsField::getSchema).toList(), Set.of(), splits);
+        return new FileLayout(findMasks(table.describeColumns()).getDataColumns(), Set.of(), splits);
     }
 
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
         List<FitsField> fields = table.describeColumns();
+        AstropyMasks masks = findMasks(fields);
+        List<ColumnSchema> storedColumns = masks.addMasks(columns);
         int[] indexes = ColumnNames.findAll(
-                file, fields.stream().map(field -> field.getSchema().name()).toList(), columns);
-        RowCollector collector = new RowCollector(file, split, columns, consumer);
+                file, fields.stream().map(field -> field.getSchema().name()).toList(), storedColumns);
+        RowCollector collector =
+                new RowCollector(file, split, storedColumns, masks.createMaskingConsumer(columns, consumer));
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
         try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), split.endByte()));
                 FitsHeap heap = table.openHeap(file)) {
@@ -68,6 +77,13 @@ final class FitsFormat implements TableFormat {
             }
         }
         collector.flush();
+    }
+
+    private AstropyMasks findMasks(List<FitsField> fields) {
+        return new AstropyMasks(
+                fields.stream().map(FitsField::getSchema).toList(),
+                Arrays.stream(table.header().getCards())
+                        .anyMatch(card -> String.valueOf(card.getComment()).contains("ASTROPY-SERIALIZED-COLUMNS")));
     }
 
     /** An ASCII table extension. */

@@ -3,7 +3,6 @@ package org.skyshard.ingest.reader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +53,7 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
             throw file.createError("the FITS table declares " + rowCount + " rows of " + rowBytes
                     + " bytes; a row must have 1 to " + MAXIMUM_ROW_BYTES + " bytes");
         }
-        if (!file.isCompressed() && (double) rowCount * rowBytes > (double) (Files.size(file.path()) - dataOffset)) {
+        if (!file.isCompressed() && (double) rowCount * rowBytes > (double) (file.getByteCount() - dataOffset)) {
             throw file.createError("the FITS file is truncated: its table declares " + rowCount + " rows");
         }
         return new FitsTable(header, extensionIndex, dataOffset, rowCount, (int) rowBytes);

@@ -37,8 +37,11 @@ final class HeaderRows {
                 && row.fields().stream().anyMatch(field -> field.length() >= MINIMUM_RULE_LENGTH);
     }
 
-    /** A row of units has no number, and a known unit in a typed column. */
+    /** A row of units has no number, and a known unit in a typed column; or only a hyphen for each unit. */
     static boolean isUnitRow(CsvRow row, CsvSample sample) {
+        if (row.fields().size() > 1 && row.fields().stream().allMatch(field -> field.matches("-?"))) {
+            return true;
+        }
         return row.fields().stream().noneMatch(TextValues::isNumber)
                 && IntStream.range(0, row.fields().size())
                         .anyMatch(column -> sample.isTyped(column)

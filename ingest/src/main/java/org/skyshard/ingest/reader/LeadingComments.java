@@ -33,8 +33,15 @@ final class LeadingComments {
         if (numbered != null) {
             return numbered;
         }
+        // Commas may separate the names although white space separates the values.
+        boolean ignoresCommas = delimiter == Delimiter.WHITESPACE
+                && sample.getTypedColumnCount() > 0
+                && sample.getRows().getFirst().fields().stream().noneMatch(field -> field.contains(","));
         List<CsvRow> rows = comments.stream()
-                .map(comment -> CsvRow.parseLine(comment.lineNumber(), comment.text(), delimiter))
+                .map(comment -> CsvRow.parseLine(
+                        comment.lineNumber(),
+                        ignoresCommas ? comment.text().replace(',', ' ') : comment.text(),
+                        delimiter))
                 .filter(row -> sample.getRows().isEmpty() || row.fields().size() == sample.getFieldCount())
                 .filter(row -> row.getPopulatedCount() > 0 && !HeaderRows.isRule(row))
                 .filter(row -> sample.countValues(row) <= sample.countLabels(row))

@@ -10,10 +10,14 @@ import org.skyshard.common.DataType;
  */
 final class MalformedValueDetector {
     /** {@code row} is zero-based. */
-    record MalformedValue(long row, String problem) {}
+    record MalformedValue(long row, String problem) {
+        String formatMessage(TableFile file, String column) {
+            return String.valueOf(file.createError(row, column, problem).getMessage());
+        }
+    }
 
-    private static final Pattern NUMERIC_DATE =
-            Pattern.compile("\\d\\d?([/-])\\d\\d?\\1\\d{4}( .*)?|\\d\\d?/\\d\\d?/\\d\\d");
+    private static final Pattern SHORT_YEAR_DATE = Pattern.compile(
+            "(?i)\\d\\d?(/\\d\\d?/|-(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)-)\\d\\d( \\d\\d?:.*)?");
     /** Text that is no evidence of a text column: a marked number, or the label of a row of totals. */
     private static final Pattern ANNOTATED_NUMBER =
             Pattern.compile("(?i)totals?|\\([\\d.]+\\)|[\\d.]+[-:?*]|[<>~] ?-?[\\d.]+");
@@ -25,7 +29,7 @@ final class MalformedValueDetector {
     private long integerCount;
     private long otherTypedCount;
     private long annotatedCount;
-    private long numericDateCount;
+    private long shortYearDateCount;
     private long textCount;
     private long firstRow;
     private @Nullable String firstValue;
@@ -47,8 +51,8 @@ final class MalformedValueDetector {
                 firstRow = row;
                 firstValue = value;
             }
-            if (NUMERIC_DATE.matcher(value).matches()) {
-                numericDateCount++;
+            if (SHORT_YEAR_DATE.matcher(value).matches()) {
+                shortYearDateCount++;
             } else if (ANNOTATED_NUMBER.matcher(value).matches()) {
                 annotatedCount++;
             } else {
@@ -64,9 +68,11 @@ final class MalformedValueDetector {
             return null;
         }
         String value = ValueConverter.quoteValue(firstValue);
-        if (numericDateCount > textCount && NUMERIC_DATE.matcher(firstValue).matches()) {
+        if (shortYearDateCount > textCount
+                && SHORT_YEAR_DATE.matcher(firstValue).matches()) {
             return new MalformedValue(
-                    firstRow, value + " does not show the order of day and month; write dates as YYYY-MM-DD");
+                    firstRow,
+                    value + " does not show the century or the order of its fields; write dates as YYYY-MM-DD");
         }
         long typedCount = integerCount + otherTypedCount;
         long requiredCount = otherTypedCount > 0 ? textCount + 1 : INTEGERS_PER_TEXT_VALUE * textCount;

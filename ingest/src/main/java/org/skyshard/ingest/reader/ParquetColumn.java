@@ -21,8 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -180,9 +178,8 @@ final class ParquetColumn {
             return getValue(reader, layer + 1, index);
         }
         int[] offsets = reader.getLayerOffsets(layer);
-        return IntStream.range(offsets[index], offsets[index + 1])
-                .mapToObj(element -> String.valueOf(getValue(reader, layer + 1, element)))
-                .collect(Collectors.joining(", ", "[", "]"));
+        return ArrayText.formatArray(
+                offsets[index + 1] - offsets[index], element -> getValue(reader, layer + 1, offsets[index] + element));
     }
 
     private Object getLeafValue(ColumnReader reader, int index) {

@@ -9,20 +9,17 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.skyshard.cluster.Concurrency;
-import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
@@ -31,7 +28,7 @@ final class ParquetFormat implements TableFormat {
     private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
-    private static final ColumnSchema MASK_COLUMN = new ColumnSchema("mask", DataType.BOOLEAN);
+    private static final String ASTROPY_METADATA_KEY = "table_meta_yaml";
 
     private static final int DECODER_KIBIBYTES =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
@@ -49,19 +46,14 @@ final class ParquetFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
-            Map<Integer, Integer> masks = AstropyMasks.findMasks(reader, fileColumns);
-            List<ParquetColumn> columns = IntStream.range(0, fileColumns.size())
-                    .filter(index -> !masks.containsValue(index))
-                    .mapToObj(fileColumns::get)
-                    .toList();
-            Set<Integer> untypedColumns = new TreeSet<>();
-            IntStream.range(0, columns.size())
-                    .filter(index -> columns.get(index).isUntyped())
-                    .forEach(untypedColumns::add);
+            List<ColumnSchema> columns = findMasks(reader, fileColumns).getDataColumns();
+            List<String> names = ColumnNames.getNames(columns);
+            Set<Integer> untypedColumns = fileColumns.stream()
+                    .filter(ParquetColumn::isUntyped)
+                    .map(column -> names.indexOf(column.getName()))
+                    .collect(Collectors.toSet());
             return new FileLayout(
-                    columns.stream()
-                            .map(column -> new ColumnSchema(column.getName(), column.getType()))
-                            .toList(),
+                    columns,
                     untypedColumns,
                     createSplits(reader.getFileMetaData().rowGroups()));
         }
@@ -87,15 +79,17 @@ final class ParquetFormat implements TableFormat {
             TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) throws IOException {
         try (ParquetFileReader reader = open(file)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            AstropyMasks masks = findMasks(reader, fileColumns);
+            List<ColumnSchema> storedColumns = masks.addMasks(columns);
+            Consumer<Batch> maskingConsumer = masks.createMaskingConsumer(columns, consumer);
             int[] indexes = ColumnNames.findAll(
-                    file, fileColumns.stream().map(ParquetColumn::getName).toList(), columns);
+                    file, fileColumns.stream().map(ParquetColumn::getName).toList(), storedColumns);
             String[] paths = Arrays.stream(indexes)
                     .mapToObj(index -> fileColumns.get(index).getPath())
                     .toArray(String[]::new);
-            Map<Integer, Integer> masks = AstropyMasks.findMasks(reader, fileColumns);
             // A projection would take a dot in a column's name for a struct, so such a column is read with all the
             // others.
-            boolean isProjected = masks.isEmpty() && Arrays.stream(paths).noneMatch(path -> path.contains("."));
+            boolean isProjected = Arrays.stream(paths).noneMatch(path -> path.contains("."));
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
@@ -108,28 +102,33 @@ final class ParquetFormat implements TableFormat {
                         ColumnReader values = isProjected
                                 ? readers.getColumnReader(paths[column])
                                 : readers.getColumnReader(indexes[column]);
-                        ColumnVector vector =
-                                fileColumns.get(indexes[column]).convert(values, file, columns.get(column), firstRow);
-                        Integer mask = masks.get(indexes[column]);
-                        if (mask != null) {
-                            ColumnVector flags = fileColumns
-                                    .get(mask)
-                                    .convert(readers.getColumnReader(mask), file, MASK_COLUMN, firstRow);
-                            vector = AstropyMasks.applyMask(vector, (BooleanColumn) flags, readers.getRecordCount());
-                        }
-                        vectors.add(vector);
+                        vectors.add(fileColumns
+                                .get(indexes[column])
+                                .convert(values, file, storedColumns.get(column), firstRow));
                     }
-                    consumer.accept(new Batch(readers.getRecordCount(), vectors));
+                    maskingConsumer.accept(new Batch(readers.getRecordCount(), vectors));
                 }
             }
         }
+    }
+
+    private static AstropyMasks findMasks(ParquetFileReader reader, List<ParquetColumn> columns) {
+        return new AstropyMasks(
+                columns.stream()
+                        .map(column -> new ColumnSchema(column.getName(), column.getType()))
+                        .toList(),
+                reader.getFileMetaData().keyValueMetadata().containsKey(ASTROPY_METADATA_KEY));
     }
 
     private static ParquetFileReader open(TableFile file) throws IOException {
         if (file.isCompressed()) {
             throw file.createError("Parquet needs random access; decompress the file with gunzip");
         }
-        return ParquetFileReader.open(InputFile.of(file.path()), DECODER_POOL);
+        return ParquetFileReader.open(
+                file.contents() == null
+                        ? InputFile.of(file.path())
+                        : InputFile.of(ByteBuffer.wrap(file.contents().toByteArray())),
+                DECODER_POOL);
     }
 
     /** A row group belongs to the byte range that holds its midpoint, which lies between its start and the next one. */
@@ -146,7 +145,7 @@ final class ParquetFormat implements TableFormat {
                     ? Long.MAX_VALUE
                     : rowGroups.get(index + 1).columns().getFirst().chunkStartOffset();
             if (endByte - startByte >= SPLIT_BYTES) {
-                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, true));
+                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, DateOrder.UNKNOWN, true));
                 firstRow += rowCount;
                 rowCount = 0;
                 startByte = endByte;

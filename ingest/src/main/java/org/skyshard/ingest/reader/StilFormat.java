@@ -2,14 +2,12 @@ package org.skyshard.ingest.reader;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -19,8 +17,8 @@ import uk.ac.starlink.table.ColumnInfo;
 import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableSink;
 
-/** A format that the STIL library streams row by row. An array cell becomes text, such as {@code [1.0, 2.5]}. */
-abstract sealed class StilFormat implements TableFormat permits FitsFormat.AsciiFormat, VoTableFormat {
+/** A format that the STIL library streams row by row. */
+abstract sealed class StilFormat implements TableFormat permits FitsFormat.AsciiFormat, MrtFormat, VoTableFormat {
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 
@@ -136,14 +134,6 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat.Ascii
 
     /** These formats do not distinguish an empty string from NULL. */
     private static @Nullable Object convertCell(@Nullable Object cell) {
-        if (cell == null || "".equals(cell) || cell instanceof Character character && character == 0) {
-            return null;
-        }
-        if (!cell.getClass().isArray()) {
-            return cell;
-        }
-        return IntStream.range(0, Array.getLength(cell))
-                .mapToObj(index -> String.valueOf(Array.get(cell, index)))
-                .collect(Collectors.joining(", ", "[", "]"));
+        return "".equals(cell) || cell instanceof Character character && character == 0 ? null : cell;
     }
 }

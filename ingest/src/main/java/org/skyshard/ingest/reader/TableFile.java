@@ -1,6 +1,8 @@
 package org.skyshard.ingest.reader;
 
 import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -20,14 +23,31 @@ import org.skyshard.common.SkyshardException;
  * An input file.
  *
  * @param name how error messages refer to the file
+ * @param contents bytes that replace the file at {@code path}, or null
  */
-public record TableFile(Path path, String name) {
+public record TableFile(Path path, String name, @Nullable ByteString contents) {
     private static final int BUFFER_BYTES = 1 << 16;
+
+    public TableFile(Path path, String name) {
+        this(path, name, null);
+    }
+
+    public static TableFile wrapBytes(byte[] contents, String name) {
+        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents));
+    }
+
+    long getByteCount() throws IOException {
+        return contents == null ? Files.size(path) : contents.size();
+    }
+
+    private InputStream openRawStream() throws IOException {
+        return contents == null ? Files.newInputStream(path) : contents.newInput();
+    }
 
     /** Opens the contents, decompressed if the file is gzipped. The stream supports {@code mark}. */
     InputStream openStream() throws IOException {
         boolean compressed = isCompressed();
-        InputStream stream = Files.newInputStream(path);
+        InputStream stream = openRawStream();
         try {
             return new BufferedInputStream(
                     compressed ? new GZIPInputStream(stream, BUFFER_BYTES) : stream, BUFFER_BYTES);
@@ -61,7 +81,7 @@ public record TableFile(Path path, String name) {
     }
 
     boolean isCompressed() throws IOException {
-        try (InputStream stream = Files.newInputStream(path)) {
+        try (InputStream stream = openRawStream()) {
             return stream.read() == 0x1f && stream.read() == 0x8b;
         }
     }

@@ -41,7 +41,10 @@ public final class TableFiles {
      * @param maximumBytes the limit on the decoded size, beyond which the error is LIMIT_EXCEEDED
      */
     public static Table readTable(Path path, String name, long maximumBytes) {
-        TableFile file = new TableFile(path, name);
+        return readTable(new TableFile(path, name), maximumBytes);
+    }
+
+    public static Table readTable(TableFile file, long maximumBytes) {
         List<Batch> batches = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         try {
@@ -49,7 +52,7 @@ public final class TableFiles {
                 if (byteCount.addAndGet(Batches.getByteSize(batch)) > maximumBytes) {
                     throw new SkyshardException(
                             ErrorCode.LIMIT_EXCEEDED,
-                            name + " exceeds the limit of " + maximumBytes + " decoded bytes");
+                            file.name() + " exceeds the limit of " + maximumBytes + " decoded bytes");
                 }
                 batches.add(batch);
             });
@@ -128,6 +131,12 @@ public final class TableFiles {
         String text = signature.replaceAll("[^!-~]", "");
         if (text.startsWith("#%ECSV")) {
             return new EcsvFormat();
+        }
+        if ((text.startsWith("\\") || text.startsWith("|")) && IpacFormat.isIpac(file)) {
+            return new IpacFormat();
+        }
+        if (text.startsWith("Title:") && MrtFormat.isMrt(file)) {
+            return new MrtFormat();
         }
         return text.startsWith("<") ? new VoTableFormat() : new CsvFormat();
     }

@@ -38,11 +38,10 @@ final class TextValues {
     private static final int SAFE_DOUBLE_DIGITS = 15;
     private static final int MAXIMUM_DOUBLE_LENGTH = 400;
     private static final DateTimeFormatter TIMESTAMP_FORMAT = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
-            .optionalStart()
-            .appendLiteral('T')
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .optionalStart()
+            .parseCaseInsensitive()
+            .appendPattern("uuuu-M-d['T'H:mm[:ss[")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendPattern("]]['T']['UTC'][")
             .parseLenient()
             .appendOffset("+HH", "Z")
             .toFormatter(Locale.ROOT)
@@ -56,6 +55,9 @@ final class TextValues {
             .appendPattern("[d MMMM uuuu][d MMM uuuu][MMMM d, uuuu][MMM d, uuuu][d.M.uuuu]")
             .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT);
+
+    private static final Pattern TWELVE_HOUR_TIME =
+            Pattern.compile("(?i) (0?[1-9]|1[0-2])(:[\\d:.]+)[ \u202f]?([AP])M$");
 
     private TextValues() {}
 
@@ -173,8 +175,10 @@ final class TextValues {
                     ? LocalDate.parse(date.group().replace('-', ' '), YEAR_LAST_DATE_FORMAT)
                             + text.substring(date.end())
                     : text;
-            TemporalAccessor fields =
-                    TIMESTAMP_FORMAT.parse(yearFirstText.replace(' ', 'T').replace('/', '-'));
+            TemporalAccessor fields = TIMESTAMP_FORMAT.parse(convertTo24Hours(yearFirstText)
+                    .replace(", ", " ")
+                    .replace(' ', 'T')
+                    .replace('/', '-'));
             if (fields.isSupported(ChronoField.OFFSET_SECONDS)) {
                 return LocalDateTime.ofInstant(Instant.from(fields), ZoneOffset.UTC);
             }
@@ -184,6 +188,17 @@ final class TextValues {
         } catch (DateTimeException e) {
             return null;
         }
+    }
+
+    private static String convertTo24Hours(String text) {
+        return text.endsWith("M") || text.endsWith("m")
+                ? TWELVE_HOUR_TIME
+                        .matcher(text)
+                        .replaceFirst(time -> " "
+                                + (Integer.parseInt(time.group(1)) % 12
+                                        + (time.group(3).equalsIgnoreCase("P") ? 12 : 0))
+                                + "$2")
+                : text;
     }
 
     static long toEpochMicroseconds(LocalDateTime time) {

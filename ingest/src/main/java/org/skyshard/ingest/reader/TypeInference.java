@@ -19,17 +19,20 @@ final class TypeInference {
     private static final int EXACT_DOUBLE_DIGITS = 15;
 
     private final MalformedValueDetector detector = new MalformedValueDetector();
+    private final DateOrderInference dates = new DateOrderInference();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
     private @Nullable MalformedValue groupedNumber;
     private @Nullable MalformedValue paddedInteger;
     private @Nullable MalformedValue longNumber;
+    private boolean hasDecimalPoint;
     private boolean hasDecimalComma;
     private boolean hasNullWord;
     private boolean hasText;
     private boolean isWhole = true;
     private boolean exceedsDouble;
     private boolean hasQuotedIdentifier;
+    private boolean hasQuotedDate;
 
     void add(long row, String field, boolean isQuoted) {
         if (hasText && detector.isText()) {
@@ -40,11 +43,16 @@ final class TypeInference {
             return;
         }
         DataType type = TextValues.inferType(field);
+        if (type == DataType.VARCHAR && dates.addField(row, field)) {
+            type = DataType.TIMESTAMP;
+            hasQuotedDate |= isQuoted;
+        }
         if (type == DataType.DOUBLE && isWhole) {
             isWhole = WHOLE_NUMBER.matcher(field).matches()
                     && new BigDecimal(field).toBigInteger().bitLength() < Long.SIZE;
             exceedsDouble |= field.indexOf('.') > EXACT_DOUBLE_DIGITS;
         }
+        hasDecimalPoint |= type == DataType.DOUBLE && field.indexOf('.') >= 0;
         isWhole &= type != DataType.DECIMAL;
         pointType = widen(pointType, type);
         if (type == DataType.VARCHAR) {
@@ -91,7 +99,14 @@ final class TypeInference {
     /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
     static boolean usesDecimalComma(List<TypeInference> columns) {
         return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
-                && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE);
+                && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE && column.hasDecimalPoint);
+    }
+
+    static DateOrder findDateOrder(List<TypeInference> columns) {
+        return DateOrderInference.findOrder(columns.stream()
+                .filter(column -> column.pointType == DataType.TIMESTAMP)
+                .map(column -> column.dates)
+                .toList());
     }
 
     /** Returns the type of a column without values: a word such as None stays text unless it is among other values. */
@@ -101,7 +116,10 @@ final class TypeInference {
 
     /** Returns null if the column has only NULLs. */
     @Nullable
-    DataType getType(boolean decimalComma) {
+    DataType getType(boolean decimalComma, DateOrder dateOrder) {
+        if (dateOrder == DateOrder.UNKNOWN && dates.getOrderDependentDate() != null) {
+            return DataType.VARCHAR;
+        }
         DataType type = getValueType(decimalComma);
         return paddedInteger != null || longNumber != null && type == DataType.DOUBLE ? DataType.VARCHAR : type;
     }
@@ -116,10 +134,13 @@ final class TypeInference {
 
     /** Returns the value that makes a column of measurements or dates VARCHAR, or null. */
     @Nullable
-    MalformedValue findMalformedValue(boolean decimalComma) {
+    MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder) {
         DataType type = getValueType(decimalComma);
         if (type == DataType.DOUBLE && !hasQuotedIdentifier) {
             return paddedInteger != null ? paddedInteger : longNumber;
+        }
+        if (type == DataType.TIMESTAMP && dateOrder == DateOrder.UNKNOWN && !hasQuotedDate) {
+            return dates.getOrderDependentDate();
         }
         if (type != DataType.VARCHAR) {
             return null;

@@ -12,6 +12,7 @@ import org.skyshard.common.vector.ColumnBuilder;
 /** Appends a file's values to one column. A value that the column's type cannot hold is an error, never a NULL. */
 final class ValueConverter {
     private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(38);
+    private static final double EXACT_DOUBLE_LIMIT = 1e15;
     private static final int MAXIMUM_INTEGER_TEXT_LENGTH = 100;
     private static final int MAXIMUM_QUOTED_LENGTH = 60;
 
@@ -35,8 +36,23 @@ final class ValueConverter {
             builder.appendObject(value.toString());
         } else if (!tryAppend(value)) {
             throw file.createError(
-                    row, column.name(), quoteValue(value.toString()) + " is not a valid " + column.type());
+                    row,
+                    column.name(),
+                    quoteValue(value.toString()) + describeProblem(TextValues.normalizeText(value.toString())));
         }
+    }
+
+    private String describeProblem(String text) {
+        if (column.type() == DataType.DOUBLE && TextValues.isNumber(text) && TextValues.losesDigitsAsDouble(text)) {
+            return " would lose digits in a DOUBLE column; declare the column as BIGINT, DECIMAL or VARCHAR";
+        }
+        if (column.type() == DataType.TIMESTAMP && TextValues.isNumber(text)) {
+            return " is not a valid TIMESTAMP, because a number may be an MJD or a spreadsheet's serial date;"
+                    + " write dates as YYYY-MM-DD, or load the column as DOUBLE";
+        }
+        return column.type() == DataType.TIMESTAMP && DateOrder.isNumericDate(text)
+                ? DateOrderInference.UNKNOWN_ORDER
+                : " is not a valid " + column.type();
     }
 
     /** Formats a value for a one-line error message. */
@@ -79,7 +95,7 @@ final class ValueConverter {
         if (TextValues.isNumber(text)) {
             double value = TextValues.parseNumber(text, column.type());
             builder.appendDouble(value);
-            return Double.isFinite(value);
+            return Double.isFinite(value) && (column.type() == DataType.REAL || !TextValues.losesDigitsAsDouble(text));
         }
         return TextValues.isInfinity(text)
                 && tryAppendObject(text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
@@ -90,7 +106,7 @@ final class ValueConverter {
         return switch (column.type()) {
             case DOUBLE -> {
                 builder.appendDouble(value);
-                yield true;
+                yield Math.abs(value) < EXACT_DOUBLE_LIMIT || !TextValues.losesDigitsAsDouble(number.toString());
             }
             case REAL -> {
                 builder.appendDouble(number.floatValue());

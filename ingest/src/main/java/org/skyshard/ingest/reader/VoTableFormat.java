@@ -1,15 +1,15 @@
 package org.skyshard.ingest.reader;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
+import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
@@ -26,8 +26,19 @@ import uk.ac.starlink.votable.TableHandler;
 final class VoTableFormat extends StilFormat {
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
+        if (!parseDocument(stream, new FirstTableFilter(file, sink, false))) {
+            // Astropy writes a table without rows as a TABLE without DATA.
+            try (InputStream secondPass = file.openStream()) {
+                if (!parseDocument(secondPass, new FirstTableFilter(file, sink, true))) {
+                    throw file.createError("the XML document has no VOTable TABLE");
+                }
+            }
+        }
+    }
+
+    /** Returns whether the filter received a table. */
+    private static boolean parseDocument(InputStream stream, FirstTableFilter filter) throws IOException {
         TableContentHandler contentHandler = new TableContentHandler(false);
-        FirstTableFilter filter = new FirstTableFilter(file, sink);
         contentHandler.setReadHrefTables(false);
         contentHandler.setTableHandler(filter);
         filter.setContentHandler(contentHandler);
@@ -39,26 +50,29 @@ final class VoTableFormat extends StilFormat {
         } catch (ParserConfigurationException | SAXException e) {
             throw new IOException(e);
         }
-        if (filter.tableCount == 0) {
-            throw file.createError("the XML document has no VOTable TABLE with DATA");
-        }
+        return filter.tableCount > 0;
     }
 
-    /** Sees the XML before STIL and the rows after it, and so finds the malformed cells that STIL turns into NULL. */
+    /** Sees the XML before STIL and the rows after it, so that {@link VoTableField} can correct each cell. */
     private static final class FirstTableFilter extends XMLFilterImpl implements TableHandler {
         private final TableFile file;
         private final TableSink sink;
         private final StringBuilder cell = new StringBuilder();
         private final List<String> cells = new ArrayList<>();
-        private final List<String> nullValues = new ArrayList<>();
-        private final Set<String> bitFields = new HashSet<>();
-        private final IntArrayList bitColumns = new IntArrayList();
+        private final boolean addsEmptyData;
+        private final Map<String, String> datatypesByName = new HashMap<>();
+        private final Map<String, String> nullTextsByName = new HashMap<>();
+        private final List<VoTableField> fields = new ArrayList<>();
+        /** The name of the FIELD that is being parsed. */
+        private @Nullable String fieldName;
+
         private boolean isInCell;
         private boolean isTextTable;
         private int tableCount;
         private long rowCount;
 
-        FirstTableFilter(TableFile file, TableSink sink) {
+        FirstTableFilter(TableFile file, TableSink sink, boolean addsEmptyData) {
+            this.addsEmptyData = addsEmptyData;
             this.file = file;
             this.sink = sink;
         }
@@ -73,6 +87,12 @@ final class VoTableFormat extends StilFormat {
             if (localName.equals("STREAM") && attributes.getValue("href") != null) {
                 throw file.createError("a STREAM with an href is not read; put the data in the VOTable");
             }
+            if (localName.equals("FIELD")) {
+                fieldName = Objects.toString(attributes.getValue("name"), attributes.getValue("ID"));
+                datatypesByName.put(fieldName, Objects.toString(attributes.getValue("datatype"), "char"));
+            } else if (localName.equals("VALUES") && fieldName != null) {
+                nullTextsByName.put(fieldName, Objects.toString(attributes.getValue("null"), ""));
+            }
             isTextTable |= localName.equals("TABLEDATA");
             isInCell = localName.equals("TD");
             cell.setLength(0);
@@ -81,12 +101,11 @@ final class VoTableFormat extends StilFormat {
         }
 
         /** Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. */
-        private Attributes replaceBitType(Attributes field) {
+        private static Attributes replaceBitType(Attributes field) {
             if (!"bit".equals(field.getValue("datatype"))
                     || !Objects.toString(field.getValue("arraysize"), "1").equals("1")) {
                 return field;
             }
-            bitFields.add(field.getValue("name"));
             AttributesImpl replacement = new AttributesImpl(field);
             replacement.setValue(field.getIndex("datatype"), "unsignedByte");
             return replacement;
@@ -106,6 +125,14 @@ final class VoTableFormat extends StilFormat {
                 cells.add(cell.toString().strip());
                 isInCell = false;
             }
+            if (localName.equals("FIELD")) {
+                fieldName = null;
+            } else if (localName.equals("TABLE") && addsEmptyData) {
+                super.startElement(uri, "DATA", "DATA", new AttributesImpl());
+                super.startElement(uri, "TABLEDATA", "TABLEDATA", new AttributesImpl());
+                super.endElement(uri, "TABLEDATA", "TABLEDATA");
+                super.endElement(uri, "DATA", "DATA");
+            }
             super.endElement(uri, localName, name);
             if (localName.equals("TR")) {
                 cells.clear();
@@ -117,11 +144,14 @@ final class VoTableFormat extends StilFormat {
             try {
                 if (++tableCount == 1) {
                     for (ColumnInfo column : Tables.getColumnInfos(table)) {
-                        if (bitFields.contains(column.getName()) && column.getContentClass() == Short.class) {
+                        String datatype = datatypesByName.getOrDefault(column.getName(), "char");
+                        if (datatype.equals("bit") && column.getContentClass() == Short.class) {
                             column.setContentClass(Boolean.class);
-                            bitColumns.add(nullValues.size());
                         }
-                        nullValues.add(String.valueOf(column.getAuxDatumValue(Tables.NULL_VALUE_INFO, Object.class)));
+                        String nullText = Objects.toString(
+                                column.getAuxDatumValue(Tables.NULL_VALUE_INFO, Object.class),
+                                nullTextsByName.getOrDefault(column.getName(), ""));
+                        fields.add(new VoTableField(datatype, nullText, column.isArray()));
                     }
                     sink.acceptMetadata(table);
                 }
@@ -130,19 +160,13 @@ final class VoTableFormat extends StilFormat {
             }
         }
 
-        /** Puts back the text of each cell that became NULL without being a NULL, so that its conversion fails. */
-        private void restoreMalformedCells(Object[] row) {
-            if (cells.size() != row.length) {
+        private void correctCells(@Nullable Object[] row) {
+            if (isTextTable && cells.size() != row.length) {
                 throw file.createError("row " + rowCount + " has " + cells.size() + " cells, but the table has "
                         + row.length + " fields");
             }
             for (int column = 0; column < row.length; column++) {
-                boolean isNull = row[column] == null
-                        || row[column] instanceof Number number && Double.isNaN(number.doubleValue());
-                String text = cells.get(column);
-                if (isNull && !text.equals("?") && !text.equals(nullValues.get(column))) {
-                    row[column] = text;
-                }
+                row[column] = fields.get(column).correctCell(row[column], isTextTable ? cells.get(column) : null);
             }
         }
 
@@ -151,11 +175,7 @@ final class VoTableFormat extends StilFormat {
             try {
                 if (tableCount == 1) {
                     rowCount++;
-                    if (isTextTable) {
-                        restoreMalformedCells(row);
-                    }
-                    bitColumns.forEach(column ->
-                            row[column] = row[column] instanceof Short bits ? Boolean.valueOf(bits != 0) : row[column]);
+                    correctCells(row);
                     sink.acceptRow(row);
                 }
             } catch (IOException e) {

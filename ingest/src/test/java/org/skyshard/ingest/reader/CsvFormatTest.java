@@ -10,6 +10,8 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 
 class CsvFormatTest {
@@ -54,6 +58,7 @@ class CsvFormatTest {
                 CLEAN.replace(",,", ",--,"),
                 CLEAN.replace("-20.25", "\u22122.025D+01").replace("10.5", "+1.05e1"),
                 CLEAN.replace("977,", "977.0,").replace("\n2,", "\n2.0,"),
+                CLEAN.replace("name\n", "name\n,-,-,\n"),
                 CLEAN.replace("name\n", "name\n,deg,deg,\n"),
                 CLEAN.replace("name\n", "name\n ,h2,x,\n---,---,---,---\n").replace(',', '\t'),
                 CLEAN.replace("Alpha\n", "Alpha\nid,ra,dec,name\n"));
@@ -90,6 +95,9 @@ class CsvFormatTest {
             `# name type~M31 galaxy~M42 nebula` => [name, type] [[M31, galaxy], [M42, nebula]]
             `# my list~name type~M31 galaxy` => [name, type] [[M31, galaxy]]
             `# a b c~M31 00:42:44 +41:16:09` => [a, b, c] [[M31, 00:42:44, +41:16:09]]
+            `# id, ra~1 10.5` => [id, ra] [[1, 10.5]]
+            `# name~NGC 224~NGC 598` => [name] [[NGC 224], [NGC 598]]
+            a;b;c~1,5;inf;1e-7 => [a, b, c] [[1.5, Infinity, 1.0E-7]]
             `# name~M31~M33` => [name] [[M31], [M33]]
             `# id ra dec` => [id, ra, dec] []
             `#  1 NUMBER Running number~#  2 FLUX Flux [count]~#  4 X~1 2.5 3.5 4` => [NUMBER, FLUX, FLUX_1, X] [[1, 2.5, 3.5, 4]]
@@ -136,6 +144,37 @@ class CsvFormatTest {
                 .containsExactly(List.of(1L, 1706918400_000_000L));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            31/01/2024~3/2/2024 | [2024-01-31T00:00, 2024-02-03T00:00]
+            02/03/2024~1/31/2024 | [2024-02-03T00:00, 2024-01-31T00:00]
+            31-01-2024 9:05~01-01-2024 | [2024-01-31T09:05, 2024-01-01T00:00]
+            1/31/2024 12:05:01 AM~1/31/2024, 1:05 pm | [2024-01-31T00:05:01, 2024-01-31T13:05]
+            05/05/2024~2024/1/5 | [2024-05-05T00:00, 2024-01-05T00:00]
+            2024-01-31 09:05:00.25 UTC~2024-01-31 09:05:00 +0100 | [2024-01-31T09:05:00.250, 2024-01-31T08:05]
+            """)
+    void infersTheOrderOfDayAndMonth(String dates, String expected) throws IOException {
+        TableFiles.Table table =
+                readTable(("id;time~" + dates).replace("~", "\n1;").getBytes(StandardCharsets.UTF_8));
+        assertThat(getRows(table).stream()
+                        .map(row -> LocalDate.EPOCH.atStartOfDay().plus((long) row.get(1), ChronoUnit.MICROS))
+                        .toList())
+                .hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            9007199254740993 | DOUBLE | would lose digits in a DOUBLE column
+            03/02/2024 | TIMESTAMP | does not show the order of day and month
+            45322 | TIMESTAMP | is not a valid TIMESTAMP, because a number may be an MJD
+            """)
+    void refusesAValueThatTheTablesTypeWouldChange(String value, DataType type, String problem) throws IOException {
+        TableFile file = new TableFile(Files.writeString(directory.resolve("t"), "x\n" + value), "t");
+        FileSplit split = TableFiles.inspect(file).splits().getFirst();
+        assertThatThrownBy(() -> TableFiles.read(file, split, List.of(new ColumnSchema("x", type)), _ -> {}))
+                .hasMessageStartingWith("t, row 1, column x: '" + value + "' " + problem);
+    }
+
     @Test
     void keepsDesignationsAsText() throws IOException {
         assertThat(getRows(readTable("name,note\n61,1.5\n61A,faint\n62,double\n".getBytes(StandardCharsets.UTF_8))))
@@ -170,6 +209,11 @@ class CsvFormatTest {
                 "a;b~1;9007199254740993~2;1,5 | t, row 1, column b: '9007199254740993' would lose digits",
                 "a~1234567890123456789012345678901234567891 | t, row 1, column a: '123456789012345678901234567890123",
                 "a~007~1.5 | t, row 1, column a: '007' would lose its leading zeros",
+                "a~31/01/2024~01/31/2024 | t, row 2, column a: '01/31/2024' and other dates differ in the order",
+                "a~31-Jan-24 | t, row 1, column a: '31-Jan-24' does not show the century",
+                "a,b,~x,faint,z~y,1,w | t: line 2 has 3 fields, but the header at line 1 has 2",
+                "`    ra~0  10.50~1  20.25` | t: line 2 holds values, but must be a header",
+                "Title~# id ra~1 10.5~2 3.5 | t: line 3 holds values, but must be a header",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

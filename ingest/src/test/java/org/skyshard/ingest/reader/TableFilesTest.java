@@ -156,6 +156,62 @@ class TableFilesTest {
     }
 
     @Test
+    void readsIpacTables() throws IOException {
+        String header = """
+                \\fixlen = T
+                \\ A comment
+                |   name|        id|           ra|
+                |      c|       int|         real|
+                |       |          |          deg|
+                |   null|       -99|             |
+                """;
+        String rows = """
+                 NGC 224 4294967296 10.6847083333
+                 null           -99
+                """;
+        TableFiles.Table table = readTable(header + rows);
+        assertThat(table.columns().getLast()).isEqualTo(new ColumnSchema("ra", DataType.DOUBLE, "deg", "", ""));
+        assertThat(getRows(table))
+                .containsExactly(List.of("NGC 224", 4294967296L, 10.6847083333), Arrays.asList(null, null, null));
+        assertThatThrownBy(() -> readTable(header + rows.replace("-99", "1.5")))
+                .hasMessage("t, row 2, column id: '1.5' is not a valid BIGINT");
+        assertThatThrownBy(() -> readTable(header + rows.replace(" 42", "142")))
+                .hasMessageContaining("line 7 has a value that crosses");
+        for (String text : List.of("|-id|--x|\n   1 2.5", "| id | x |\n| 1 | 2.5 |")) {
+            assertThat(getRows(readTable(text)).getFirst()).endsWith(1L, 2.5);
+        }
+    }
+
+    @Test
+    void readsMachineReadableTables() throws IOException {
+        String text = """
+                Title: Targets
+                Table: Magnitudes
+                %s
+                Byte-by-byte Description of file: table.dat
+                %2$s
+                   Bytes Format Units Label Explanations
+                %2$s
+                   1-  7 A7     ---   Name  Designation
+                   9- 12 F4.1   mag   Vmag  ? Magnitude
+                %2$s
+                Notes:
+                %2$s
+                NGC 224  3.4
+                M33        \s
+                """.formatted("=".repeat(80), "-".repeat(80));
+        assertThat(getRows(readTable(text))).containsExactly(List.of("NGC 224", 3.4), Arrays.asList("M33", null));
+        assertThatThrownBy(() -> readTable(text.replace(" 3.4", " 3,4"))).hasMessageContaining("3,4");
+    }
+
+    @Test
+    void quotesAmbiguousStringsInArrays() throws SQLException {
+        Path path = writeParquet("SELECT [['a', 'b, c', '', 'null', NULL]] x", "COMPRESSION snappy");
+        assertThat(getRows(TableFiles.readTable(path, "t", Long.MAX_VALUE)))
+                .containsExactly(List.of("[[a, \"b, c\", \"\", \"null\", null]]"));
+    }
+
+    @Test
     void rejectsMalformedVoTableCells() {
         assertThatThrownBy(() -> readTable(formatVoTable("<TABLEDATA><TR><TD>70000</TD><TD>1</TD></TR></TABLEDATA>")))
                 .hasMessage("t, row 1, column id: '70000' is not a valid SMALLINT");

@@ -28,9 +28,11 @@ public final class RequestParameters {
     public static final int MAX_TEXT_BYTES = 16 << 20;
 
     private static final int MAX_FIELD_COUNT = 256;
+    private static final int MAX_MEMORY_PART_BYTES = 256 << 10;
 
     private final Map<String, List<String>> values = new LinkedHashMap<>();
     private MultiPartFormData.@Nullable Parts parts;
+    private BufferBudget.@Nullable Reservation bodyReservation;
 
     RequestParameters(Request request, RequestSettings settings) {
         String contentType = String.valueOf(request.getHeaders().get(HttpHeader.CONTENT_TYPE));
@@ -61,7 +63,7 @@ public final class RequestParameters {
     }
 
     /** Fails with RESOURCE_EXHAUSTED if {@code failure}, of writing an upload to a temporary file, shows a full disk. */
-    public static void checkDiskSpace(Exception failure) {
+    private static void checkDiskSpace(Exception failure) {
         if (LocalFileStore.isDiskFull(Throwables.getRootCause(failure))) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
@@ -100,22 +102,36 @@ public final class RequestParameters {
         if (parts != null) {
             parts.close();
         }
+        if (bodyReservation != null) {
+            bodyReservation.close();
+        }
     }
 
     private void readParts(Request request, String contentType, RequestSettings settings) {
+        long length = request.getLength();
+        if (length > MAX_MEMORY_PART_BYTES
+                && length <= settings.bodyMemory().getTotalBytes()
+                && settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length) {
+            bodyReservation = settings.bodyMemory().reserveBytes(length);
+        }
         MultiPartConfig config = new MultiPartConfig.Builder()
                 .location(settings.temporaryDirectory())
                 .maxParts(MAX_FIELD_COUNT)
                 .maxSize(settings.maxUploadBytes())
                 .maxPartSize(settings.maxUploadBytes())
-                .maxMemoryPartSize(256 << 10)
+                .maxMemoryPartSize(bodyReservation == null ? MAX_MEMORY_PART_BYTES : length)
                 .useFilesForPartsWithoutFileName(true)
                 .build();
         // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
         parts = MultiPartFormData.getParts(request, request, quotedType, config);
         for (MultiPart.Part part : parts) {
-            if (part.getName() != null && part.getFileName() == null && part.getLength() <= MAX_TEXT_BYTES) {
+            // Beside the result's FORMAT, astroquery sends the format of an uploaded table as "format".
+            boolean isUploadFormat = "format".equals(part.getName()) && getPart("FORMAT") != null;
+            if (!isUploadFormat
+                    && part.getName() != null
+                    && part.getFileName() == null
+                    && part.getLength() <= MAX_TEXT_BYTES) {
                 addValue(part.getName(), part.getContentAsString(UTF_8));
             }
         }

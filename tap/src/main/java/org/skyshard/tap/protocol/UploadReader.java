@@ -2,9 +2,6 @@ package org.skyshard.tap.protocol;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,10 +18,10 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.tapschema.AttachedTables;
+import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
-import org.skyshard.tap.http.RequestParameters;
 
 /** Reads the inline tables that a request's UPLOAD parameters name. It refuses every URL. */
 public final class UploadReader implements AutoCloseable {
@@ -32,7 +29,6 @@ public final class UploadReader implements AutoCloseable {
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
     private final BufferBudget memory;
-    private final Path temporaryDirectory;
     private final long maxBytes;
     private final long maxRows;
 
@@ -42,9 +38,7 @@ public final class UploadReader implements AutoCloseable {
     private final ExecutorService largeFilePool = createPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
-    public UploadReader(BufferBudget memory, Path temporaryDirectory, long maxBytes, long maxRows) {
-
-        this.temporaryDirectory = temporaryDirectory;
+    public UploadReader(BufferBudget memory, long maxBytes, long maxRows) {
         this.memory = memory;
         this.maxBytes = Math.min(maxBytes, memory.getTotalBytes());
         this.maxRows = maxRows;
@@ -130,25 +124,14 @@ public final class UploadReader implements AutoCloseable {
         if (part == null) {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
-        try {
-            return readPart(name, part, remainingBytes);
-        } catch (IOException e) {
-            RequestParameters.checkDiskSpace(e);
-            throw e;
-        }
-    }
-
-    private TableFiles.Table readPart(String name, MultiPart.Part part, long remainingBytes) throws IOException {
         ExecutorService pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
-        Path file = Files.createTempFile(temporaryDirectory, "upload", null);
         try (InputStream content = Content.Source.asInputStream(part.createContentSource())) {
-            Files.copy(content, file, StandardCopyOption.REPLACE_EXISTING);
-            return pool.submit(() -> TableFiles.readTable(file, "upload " + name, remainingBytes))
-                    .get();
+            TableFile file = part instanceof MultiPart.PathPart stored
+                    ? new TableFile(stored.getPath(), "upload " + name)
+                    : TableFile.wrapBytes(content.readAllBytes(), "upload " + name);
+            return pool.submit(() -> TableFiles.readTable(file, remainingBytes)).get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
-        } finally {
-            Files.deleteIfExists(file);
         }
     }
 

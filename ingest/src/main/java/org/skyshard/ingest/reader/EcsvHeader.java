@@ -1,0 +1,111 @@
+package org.skyshard.ingest.reader;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/** The YAML comments of an ECSV file, and the row of names that follows them. */
+record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
+    static EcsvHeader readHeader(TableFile file) throws IOException {
+        StringBuilder yaml = new StringBuilder();
+        try (BufferedReader text = new BufferedReader(file.openText())) {
+            long lineNumber = 1;
+            for (String line; (line = text.readLine()) != null; lineNumber++) {
+                if (!line.isBlank() && !line.startsWith("#")) {
+                    return createHeader(file, parseYaml(file, yaml.toString()), line, lineNumber);
+                }
+                if (line.startsWith("# ") && !line.startsWith("# %ECSV")) {
+                    yaml.append(line, 2, line.length());
+                }
+                yaml.append('\n');
+            }
+        }
+        throw file.createError("the file has no header with column names");
+    }
+
+    /** Builds only the node graph and constructs no object, so the tags of astropy and Python are harmless. */
+    private static @Nullable Node parseYaml(TableFile file, String yaml) {
+        LoaderOptions options = new LoaderOptions();
+        options.setTagInspector(_ -> true);
+        options.setMaxAliasesForCollections(Integer.MAX_VALUE);
+        try {
+            return new Yaml(options).compose(new StringReader(yaml));
+        } catch (YAMLException e) {
+            throw file.createError(
+                    "invalid ECSV header: " + String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
+        }
+    }
+
+    private static EcsvHeader createHeader(TableFile file, @Nullable Node root, String names, long lineNumber) {
+        if (!(findValue(root, "datatype") instanceof SequenceNode columns)) {
+            throw file.createError("invalid ECSV header: it has no datatype list");
+        }
+        Delimiter delimiter = getText(root, "delimiter").equals(",") ? Delimiter.COMMA : Delimiter.SPACES;
+        return new EcsvHeader(
+                new AstropyMasks(
+                        columns.getValue().stream()
+                                .map(EcsvHeader::describeColumn)
+                                .toList(),
+                        findValue(findValue(root, "meta"), "__serialized_columns__") != null),
+                new CsvHeader(
+                        delimiter,
+                        CsvRow.parseLine(lineNumber, names, delimiter),
+                        List.of(),
+                        lineNumber,
+                        SkippedRows.NONE));
+    }
+
+    private static ColumnSchema describeColumn(Node column) {
+        String datatype = getText(column, "datatype");
+        DataType type = switch (datatype) {
+            case "bool" -> DataType.BOOLEAN;
+            case "int8", "uint8", "int16" -> DataType.SMALLINT;
+            case "uint16", "int32" -> DataType.INTEGER;
+            case "uint32", "int64" -> DataType.BIGINT;
+            case "uint64" -> DataType.DECIMAL;
+            case "float16", "float32" -> DataType.REAL;
+            case "float64", "float128" -> DataType.DOUBLE;
+            default -> datatype.matches("datetime64\\[(D|m|[mun]?s)]") ? DataType.TIMESTAMP : DataType.VARCHAR;
+        };
+        return new ColumnSchema(
+                getText(column, "name").strip(),
+                type,
+                getText(column, "unit"),
+                getText(findValue(column, "meta"), "ucd"),
+                getText(column, "description"));
+    }
+
+    private static String getText(@Nullable Node mapping, String key) {
+        return findValue(mapping, key) instanceof ScalarNode scalar
+                        && !scalar.getTag().equals(Tag.NULL)
+                ? scalar.getValue()
+                : "";
+    }
+
+    /** An ordered mapping is a sequence of mappings. */
+    private static @Nullable Node findValue(@Nullable Node mapping, String key) {
+        Stream<Node> parts =
+                mapping instanceof SequenceNode sequence ? sequence.getValue().stream() : Stream.ofNullable(mapping);
+        return parts.flatMap(part -> part instanceof MappingNode entries ? entries.getValue().stream() : Stream.empty())
+                .filter(entry -> entry.getKeyNode() instanceof ScalarNode name
+                        && name.getValue().equals(key))
+                .map(NodeTuple::getValueNode)
+                .findFirst()
+                .orElse(null);
+    }
+}

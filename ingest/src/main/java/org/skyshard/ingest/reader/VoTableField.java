@@ -1,0 +1,85 @@
+package org.skyshard.ingest.reader;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.lang.reflect.Array;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+
+/**
+ * Corrects the cells that STIL decodes for one FIELD. STIL turns malformed text and astropy's {@code +InF} into NULL or
+ * zero, reads astropy's {@code 011} as one bit, and ignores the null value in arrays.
+ *
+ * @param datatype as the file declares it
+ * @param nullText the attribute {@code null} of VALUES, or empty
+ */
+record VoTableField(String datatype, String nullText, boolean isArray) {
+    private static final Splitter WORD_SPLITTER =
+            Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
+    /** Returns a value that {@link ValueConverter#append} accepts. {@code text} is null in a binary table. */
+    @Nullable
+    Object correctCell(@Nullable Object cell, @Nullable String text) {
+        if (isArray && text != null && !datatype.equals("char") && !datatype.equals("unicodeChar")) {
+            return parseArray(text);
+        }
+        if (isArray && cell != null) {
+            return ArrayText.formatArray(Array.getLength(cell), index -> replaceNull(Array.get(cell, index)));
+        }
+        boolean isNull = cell == null || cell instanceof Number number && Double.isNaN(number.doubleValue());
+        if (isNull && text != null && !text.equals("?") && !isNullValue(text)) {
+            return text;
+        }
+        return datatype.equals("bit") && cell instanceof Short bits ? Boolean.valueOf(bits != 0) : cell;
+    }
+
+    private @Nullable ArrayText parseArray(String text) {
+        List<String> words = datatype.equals("bit")
+                ? Splitter.fixedLength(1).trimResults().omitEmptyStrings().splitToList(text)
+                : WORD_SPLITTER.splitToList(text);
+        return words.isEmpty() ? null : ArrayText.formatArray(words.size(), index -> parseElement(words.get(index)));
+    }
+
+    /** A malformed element stays as it is written. */
+    private @Nullable Object parseElement(String word) {
+        if (word.equals("?") || isNullValue(word)) {
+            return null;
+        }
+        Object value = switch (datatype) {
+            case "bit", "boolean" -> TextValues.parseBoolean(word);
+            case "unsignedByte", "short", "int", "long" -> parseInteger(word);
+            default -> parseFloatingPoint(word);
+        };
+        return Objects.requireNonNullElse(value, word);
+    }
+
+    private @Nullable Object parseFloatingPoint(String word) {
+        if (TextValues.isInfinity(word)) {
+            return word.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+        }
+        if (!TextValues.isNumber(word)) {
+            return null;
+        }
+        return datatype.startsWith("float")
+                ? (Object) (float) TextValues.parseNumber(word, DataType.REAL)
+                : (Object) TextValues.parseNumber(word, DataType.DOUBLE);
+    }
+
+    private static @Nullable Long parseInteger(String word) {
+        return word.startsWith("0x")
+                ? Longs.tryParse(word.substring(2), 16)
+                : Longs.tryParse(word.startsWith("+") ? word.substring(1) : word);
+    }
+
+    private @Nullable Object replaceNull(@Nullable Object element) {
+        return element == null || isNullValue(element.toString()) ? null : element;
+    }
+
+    private boolean isNullValue(String word) {
+        Long nullInteger = parseInteger(nullText);
+        return nullInteger == null ? word.equals(nullText) : nullInteger.equals(parseInteger(word));
+    }
+}
