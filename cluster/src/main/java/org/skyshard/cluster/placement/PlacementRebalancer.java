@@ -4,6 +4,7 @@ import static org.skyshard.cluster.placement.Placement.UNASSIGNED;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +44,9 @@ final class PlacementRebalancer {
     private final long[] storedBytes;
     private final long[] incomingBytes;
     private final long[] availableBytes;
+
+    /** The workers that the repair reads from. */
+    private final BitSet sourceWorkers = new BitSet();
 
     /** Starts from the current placement; {@code receivers} has the free bytes of each worker that may receive units. */
     PlacementRebalancer(ReplicaMoves previous, ReplicaIndex index, long[] unitBytes, Map<NodeInfo, Long> receivers) {
@@ -89,6 +93,10 @@ final class PlacementRebalancer {
                 .sorted(Comparator.comparingInt(slot -> index.countHolders(slot / replicaCount)))
                 .mapToInt(Integer::intValue)
                 .toArray();
+        Arrays.stream(missingSlots)
+                .flatMap(slot -> index.listHolders(slot / replicaCount).stream().mapToInt(this::findWorker))
+                .filter(this::isEligible)
+                .forEach(sourceWorkers::set);
         double missingBytes = (double) sumSlotBytes(missingSlots);
         double meanLoad = (double) sumEligibleBytes() / eligibleWorkers.length;
         double maxIncomingBytes =
@@ -169,13 +177,16 @@ final class PlacementRebalancer {
         return assigned;
     }
 
-    /** Returns the least loaded worker below {@code maxIncomingBytes}, or else the one with the fewest incoming bytes. */
+    /**
+     * Returns the least loaded worker below {@code maxIncomingBytes}, if possible one that is not also a source, or else
+     * the worker with the fewest incoming bytes.
+     */
     private int selectReceiver(int slot, double maxIncomingBytes) {
         int receiver = UNASSIGNED;
         long minCost = Long.MAX_VALUE;
         for (int worker : eligibleWorkers) {
             long cost = incomingBytes[worker] < maxIncomingBytes
-                    ? storedBytes[worker]
+                    ? storedBytes[worker] + (sourceWorkers.get(worker) ? Long.MAX_VALUE / 4 : 0)
                     : Long.MAX_VALUE / 2 + incomingBytes[worker];
             if (cost < minCost && canReceive(worker, slot)) {
                 receiver = worker;

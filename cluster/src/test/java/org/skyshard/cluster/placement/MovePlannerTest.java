@@ -109,6 +109,19 @@ class MovePlannerTest {
     }
 
     @Test
+    void reassignsMovesOfSlowReceiver() {
+        cluster.downIds.add("worker-0");
+        cluster.planAfterRepairDelay();
+        cluster.finishCopies((_, id) -> !id.equals("worker-1"));
+        cluster.planAfter(Duration.ZERO);
+        assertThat(listMovingUnits()).hasSizeGreaterThan(3);
+        assertThat(cluster.moves
+                        .streamMovingUnits()
+                        .filter(unit -> cluster.moves.listReceivers(unit).contains("worker-1")))
+                .hasSize(1);
+    }
+
+    @Test
     void ranksLastReplicasFirstAndReservesTheirSource() {
         SimulatedReplicas small = new SimulatedReplicas(unitBytes, workers.subList(0, 9), 3);
         List<String> replicas = small.moves.current().getReplicas(0);
@@ -153,6 +166,8 @@ class MovePlannerTest {
                 .forEach(unit ->
                         index.listHolders(unit).forEach(id -> sourceBytes.merge(id, productionBytes[unit], Long::sum)));
         assertThat(computeLargestShare(sourceBytes)).isLessThan(0.11);
+        assertThat(sumIncomingBytes(production.moves, productionBytes).keySet())
+                .doesNotContainAnyElementsOf(sourceBytes.keySet());
     }
 
     @Test

@@ -127,6 +127,13 @@ class ReplicaRepairTest {
         cluster.startNode("worker-0", SLOW_COPIES);
         waitUntil(() -> !fetchRelease().getMoving() && getPlacement().findUnits("worker-0").length >= lostCount - 1);
         assertThat(fetchRelease().getDegradedUnitsList()).isEmpty();
+        waitUntil(
+                () -> cluster
+                        .getNode("coordinator-0")
+                        .getFileStore()
+                        .listDirectory(manifest.getDirectory() + "/.placements")
+                        .stream()
+                        .noneMatch(name -> name.endsWith(".intermediate")));
         waitUntil(() -> {
             try (Stream<Path> partialCopies = Files.list(directory.resolve("worker-4/tmp"))) {
                 return partialCopies.findAny().isEmpty();
