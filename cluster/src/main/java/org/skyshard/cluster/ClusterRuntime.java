@@ -46,6 +46,7 @@ import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoScheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -287,6 +288,7 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         counters.registerGauge(
                 "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
+        IoScheduler.registerGauges(counters::registerGauge);
     }
 
     private boolean isDraining(String workerId) {

@@ -3,11 +3,13 @@ package org.skyshard.common.io;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when this process's requests to one disk start. It has no threads: callers block and do their own I/O, most
@@ -38,8 +40,22 @@ public final class IoScheduler {
         return SCHEDULERS_BY_DEVICE.computeIfAbsent(Files.getAttribute(path, "unix:dev"), _ -> new IoScheduler());
     }
 
-    public static Collection<IoScheduler> listSchedulers() {
-        return List.copyOf(SCHEDULERS_BY_DEVICE.values());
+    /** Passes on the name and source of each counter, summed over the disks. */
+    public static void registerGauges(BiConsumer<String, LongSupplier> registry) {
+        for (IoClass ioClass : IoClass.values()) {
+            String prefix = "disk_" + ioClass.name().toLowerCase(Locale.ROOT);
+            registry.accept(prefix + "_bytes", () -> sumSchedulers(scheduler -> scheduler.getByteCount(ioClass)));
+            registry.accept(
+                    prefix + "_operations", () -> sumSchedulers(scheduler -> scheduler.getOperationCount(ioClass)));
+        }
+        registry.accept(
+                "disk_paced_bytes_per_second",
+                () -> sumSchedulers(scheduler -> scheduler.reads.getPacedBytesPerSecond()));
+        registry.accept("disk_stalls", () -> sumSchedulers(scheduler -> scheduler.reads.getStallCount()));
+    }
+
+    private static long sumSchedulers(ToLongFunction<IoScheduler> counter) {
+        return SCHEDULERS_BY_DEVICE.values().stream().mapToLong(counter).sum();
     }
 
     /** Accounts for a lookup's read that missed the page cache. */
@@ -54,11 +70,6 @@ public final class IoScheduler {
 
     public long getOperationCount(IoClass ioClass) {
         return operationCounts.get(ioClass.ordinal());
-    }
-
-    /** Returns 0 unless reads are being paced. */
-    public long getPacedBytesPerSecond() {
-        return reads.getPacedBytesPerSecond();
     }
 
     /** Returns whether lookups or scans have recently read the disk. Otherwise buffered I/O is left to the kernel. */

@@ -1,31 +1,54 @@
 package org.skyshard.common.io;
 
-/** An adjustable limit on bytes or on operations per second. Times are in nanoseconds. For one thread at a time. */
+/**
+ * A limit on bytes or on operations, just under the estimated capacity of a disk. While it delays requests it grows, to
+ * find out whether the capacity is higher. Each such probe ends in a stall, so the limit is held for longer whenever a stall
+ * confirms the estimate. Times are in nanoseconds and rates per nanosecond.
+ */
 final class RateLimit {
+    private static final double UTILIZATION = 0.96;
+
     /** Unused time that later requests may use, which absorbs late wake-ups and unequal request sizes. */
-    private static final long CREDIT_NANOS = 12_000_000;
+    private static final long CREDIT_NANOS = 20_000_000;
 
     /** Lookups delay the next request by at most this, so that they cannot starve the other classes. */
-    private static final long MAXIMUM_DEBT_NANOS = 500_000_000;
+    private static final long MAXIMUM_DEBT_NANOS = 300_000_000;
 
+    private static final long MINIMUM_HOLD_NANOS = 3_000_000_000L;
+    private static final long MAXIMUM_HOLD_NANOS = 64_000_000_000L;
+    private static final double CONFIRMATION_RATIO = 1.15;
+    private static final double REDUCTION = 0.97;
+    private static final double MINIMUM_PEAK_SHARE = 0.97;
     private static final double INITIAL_STEP = 0.01;
-    private static final double MINIMUM_STEP = 0.001;
     private static final double STEP_GROWTH = 1.4;
 
+    final UsageHistory history;
+    private double capacity;
     private double rate;
     private double step = INITIAL_STEP;
+    private long holdNanos;
+    private long stallNanos;
     private long readyNanos;
     private long dispatchNanos;
 
-    /** {@code rate} is per nanosecond. */
-    RateLimit(double rate, long nanos) {
-        this.rate = rate;
+    RateLimit(UsageHistory history, double capacity, long nanos) {
+        this.history = history;
+        setCapacity(capacity);
+        stallNanos = nanos;
         readyNanos = nanos;
         dispatchNanos = nanos;
     }
 
     double getRate() {
         return rate;
+    }
+
+    double getCapacity() {
+        return capacity;
+    }
+
+    long getHoldNanos() {
+        return holdNanos;
     }
 
     long getDelayNanos(long nanos) {
@@ -38,17 +61,55 @@ final class RateLimit {
     }
 
     void chargeLookup(long amount, long nanos) {
-        readyNanos = nanos + Math.clamp(readyNanos - nanos, -CREDIT_NANOS, MAXIMUM_DEBT_NANOS) + (long) (amount / rate);
+        addDelay((long) (amount / rate), nanos);
     }
 
-    /** Successive increases accelerate: the rate stays long near the last stall, and still finds a distant limit. */
-    void increaseRate() {
-        rate *= 1 + step;
-        step = Math.min(1, step * STEP_GROWTH);
+    void addDelay(long delayNanos, long nanos) {
+        readyNanos = nanos + Math.clamp(readyNanos - nanos, -CREDIT_NANOS, MAXIMUM_DEBT_NANOS) + delayNanos;
     }
 
-    void reduceRate(double factor) {
-        rate *= factor;
-        step = MINIMUM_STEP;
+    void increaseRate(long nanos) {
+        if (nanos - stallNanos >= holdNanos) {
+            rate *= 1 + step;
+            step = Math.min(1, step * STEP_GROWTH);
+        }
+    }
+
+    /** Handles a stall that this limit should have prevented; {@code observedRate} is near the capacity or above it. */
+    void confirmCapacity(double observedRate, long nanos) {
+        // A first stall far below the limit may have another cause, at a steady demand.
+        boolean wasBinding = holdNanos > 0 || observedRate > 0.7 * rate;
+        holdNanos = wasBinding && observedRate < CONFIRMATION_RATIO * capacity
+                ? Math.clamp(4 * holdNanos, MINIMUM_HOLD_NANOS, MAXIMUM_HOLD_NANOS)
+                : 0;
+        stallNanos = nanos;
+        setCapacity(Math.max(observedRate, MINIMUM_PEAK_SHARE * history.peakRate));
+    }
+
+    void holdCapacity(double observedRate) {
+        holdNanos = MAXIMUM_HOLD_NANOS;
+        setCapacity(observedRate);
+    }
+
+    /** Handles a stall below the capacity, which is either overestimated or not the cause. */
+    void reduceCapacity() {
+        if (holdNanos > 0) {
+            holdNanos = holdNanos > MINIMUM_HOLD_NANOS ? holdNanos / 2 : 0;
+            setCapacity(Math.max(REDUCTION * capacity, MINIMUM_PEAK_SHARE * history.peakRate));
+        }
+    }
+
+    /** Handles a stall that the other limit explains. */
+    void raiseCapacity(double observedRate) {
+        capacity = Math.max(capacity, observedRate);
+        if (holdNanos == 0) {
+            rate = Math.max(rate, 2 * observedRate);
+        }
+    }
+
+    private void setCapacity(double newCapacity) {
+        capacity = newCapacity;
+        rate = UTILIZATION * newCapacity;
+        step = INITIAL_STEP;
     }
 }

@@ -1,9 +1,13 @@
 package org.skyshard.common.io;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.ClosedByInterruptException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -11,6 +15,12 @@ import java.util.concurrent.locks.ReentrantLock;
 final class RequestQueue {
     /** The share of the disk that any request counts as. */
     private static final int MINIMUM_COST_BYTES = 64 << 10;
+
+    /** The concurrent collectors report their cycles separately from their pauses. */
+    private static final List<GarbageCollectorMXBean> COLLECTORS =
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                    .filter(collector -> !collector.getName().endsWith("Cycles"))
+                    .toList();
 
     private record Waiter(long startTag, Condition condition) {}
 
@@ -20,6 +30,7 @@ final class RequestQueue {
     private final DepthLimit depth = new DepthLimit();
     private final Pacer pacer = new Pacer(System.nanoTime());
     private long virtualTime;
+    private long pauseNanos;
 
     /** Blocks until the request may start. Unless this throws, the caller must call {@link #finishRequest}. */
     void startRequest(IoClass ioClass, long byteCount) throws ClosedByInterruptException {
@@ -43,7 +54,10 @@ final class RequestQueue {
     void finishRequest(long byteCount) {
         lock.lock();
         try {
-            pacer.recordCompletion(depth.recordCompletion(byteCount, System.nanoTime()));
+            long nanos = System.nanoTime();
+            long previousPauseNanos = pauseNanos;
+            pauseNanos = getCollectionPauseNanos();
+            pacer.recordCompletion(depth.recordCompletion(byteCount, nanos) - (pauseNanos - previousPauseNanos), nanos);
             signalFirstWaiter();
         } finally {
             lock.unlock();
@@ -59,6 +73,15 @@ final class RequestQueue {
         }
     }
 
+    long getStallCount() {
+        lock.lock();
+        try {
+            return pacer.getTotalStallCount();
+        } finally {
+            lock.unlock();
+        }
+    }
+
     long getPacedBytesPerSecond() {
         lock.lock();
         try {
@@ -66,6 +89,15 @@ final class RequestQueue {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** A pause of the process must not count as a stall of the disk. */
+    private static long getCollectionPauseNanos() {
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : COLLECTORS) {
+            millis += collector.getCollectionTime();
+        }
+        return TimeUnit.MILLISECONDS.toNanos(millis);
     }
 
     private void awaitAdmission(Waiter waiter) throws InterruptedException {
