@@ -1,0 +1,187 @@
+package org.skyshard.coordinator.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.Backlogs;
+import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.Failure;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PartialList;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.task.SealInterval;
+/**
+ * A worker of {@link LongJobSimulation}. One visit of a chunk serves all scans that need it, and writes 200 MB of shuffle
+ * output for each. The tasks of later stages take a fixed time for each partition.
+ */
+final class SimulatedConvoy {
+    static final long VISIT_NANOS = Duration.ofHours(8).toNanos() / (LongJobSimulation.CHUNK_COUNT / LongJobSimulation.WORKER_COUNT);
+    private static final long PARTITION_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final long OUTPUT_BYTES_PER_CHUNK = 200_000_000;
+
+    final String id;
+    long incarnation;
+    long downUntilNanos;
+    long executionCount;
+
+    private final LongJobSimulation simulation;
+    private final List<SimulatedTask> tasks = new ArrayList<>();
+    private int fileCount;
+    private int nextChunk;
+    private long visitEndNanos;
+    private long requestNanos;
+    private long backlogNanos;
+    private List<SimulatedTask> riders = List.of();
+
+    private final class SimulatedTask {
+        final TaskRequest request;
+        final Consumer<TaskEvent> listener;
+        final RoaringBitmap pendingUnits;
+        final RoaringBitmap unsealedUnits = new RoaringBitmap();
+        final SealInterval sealInterval;
+        final long startNanos = simulation.nanos;
+        long sealNanos = startNanos;
+
+        SimulatedTask(TaskRequest request, Consumer<TaskEvent> listener) {
+            this.request = request;
+            this.listener = listener;
+            this.pendingUnits = UnitSets.decode(request.getUnits());
+            this.sealInterval = new SealInterval(request, false);
+        }
+
+        boolean isScan() {
+            return request.getInputsCount() == 0;
+        }
+
+        void sealPartial() {
+            int unitCount = unsealedUnits.getCardinality();
+            sealNanos = simulation.nanos;
+            sealInterval.recordPartial(unitCount, 0, sealNanos - startNanos);
+            listener.accept(createEvent().setPartial(Partial.newBuilder().setName(id + "-" + incarnation + "." + fileCount++)
+                .setUnits(UnitSets.encode(unsealedUnits)).setRowCount(unitCount).setByteCount(unitCount * OUTPUT_BYTES_PER_CHUNK)
+                .setExecutionNanos(unitCount * (isScan() ? VISIT_NANOS : PARTITION_NANOS)).setHolderId(id).setHolderIncarnation(incarnation)).build());
+            unsealedUnits.clear();
+        }
+
+        void endTask(TaskEvent.Builder event) {
+            tasks.remove(this);
+            listener.accept(event.setLast(true).build());
+        }
+    }
+
+    SimulatedConvoy(LongJobSimulation simulation, String id) {
+        this.simulation = simulation;
+        this.id = id;
+    }
+
+    boolean isUp() {
+        return simulation.nanos >= downUntilNanos;
+    }
+
+    /** A null event is a broken connection. */
+    void killProcess(long restartNanos) {
+        downUntilNanos = restartNanos;
+        incarnation++;
+        tasks.forEach(task -> task.listener.accept(null));
+        tasks.clear();
+        riders = List.of();
+    }
+
+    Runnable startTask(TaskRequest request, Consumer<TaskEvent> listener) {
+        SimulatedTask task = new SimulatedTask(request, listener);
+        tasks.add(task);
+        if (request.hasMaintenance()) {
+            PartialList.Builder intact = PartialList.newBuilder().addAllPartials(request.getMaintenance().getPartialsList());
+            intact.getPartialsBuilderList().forEach(partial -> partial.setHolderIncarnation(incarnation));
+            task.endTask(createEvent().setMaintained(intact));
+        }
+        return () -> tasks.remove(task);
+    }
+
+    private TaskEvent.Builder createEvent() {
+        return TaskEvent.newBuilder().setProgressCount(simulation.nanos).setBacklogNanos(backlogNanos).setStarted(true);
+    }
+
+    void advanceTime() {
+        if (simulation.nanos >= visitEndNanos) {
+            beginNextVisit();
+        }
+        TaskEvent heartbeat = createEvent().build();
+        for (SimulatedTask task : List.copyOf(tasks)) {
+            task.listener.accept(heartbeat);
+            if (task.pendingUnits.isEmpty() && !riders.contains(task)) {
+                if (!task.unsealedUnits.isEmpty()) {
+                    task.sealPartial();
+                }
+                task.endTask(createEvent().setRequestsChunks(task.isScan() && tasks.size() == 1));
+            } else if (!task.isScan() && simulation.nanos - task.sealNanos >= PARTITION_NANOS) {
+                finishPartition(task);
+            }
+        }
+    }
+
+    private void beginNextVisit() {
+        for (SimulatedTask rider : riders) {
+            executionCount++;
+            rider.unsealedUnits.add(nextChunk - 1);
+            if (simulation.nanos - rider.sealNanos > rider.sealInterval.getNanos()) {
+                rider.sealPartial();
+            }
+        }
+        RoaringBitmap pending = listPendingChunks();
+        backlogNanos = pending.getCardinality() * VISIT_NANOS;
+        visitEndNanos = (riders.isEmpty() ? simulation.nanos : visitEndNanos) + (pending.isEmpty() ? 0 : VISIT_NANOS);
+        int chunk = (int) (pending.nextValue(nextChunk) >= 0 ? pending.nextValue(nextChunk) : pending.nextValue(0));
+        nextChunk = chunk + 1;
+        riders = tasks.stream().filter(task -> task.isScan() && task.pendingUnits.checkedRemove(chunk)).toList();
+        if (!riders.isEmpty() && simulation.nanos - requestNanos > backlogNanos / 4) {
+            requestNanos = simulation.nanos;
+            riders.getLast().listener.accept(createEvent().setRequestsChunks(true).build());
+        }
+    }
+
+    private void finishPartition(SimulatedTask task) {
+        for (Partial input : task.request.getInputsOrThrow(0).getPartialsList()) {
+            if (!simulation.workers.get(input.getHolderId()).isUp()) {
+                if (simulation.nanos - task.sealNanos > PARTITION_NANOS + task.request.getInputTimeoutNanos()) {
+                    task.endTask(createEvent().setUnreadablePartial(input.getName()).setUnreadableCause(Failure.newBuilder().setCode("UNAVAILABLE")));
+                }
+                return;
+            }
+        }
+        task.unsealedUnits.add(task.pendingUnits.first());
+        task.pendingUnits.andNot(task.unsealedUnits);
+        task.sealPartial();
+    }
+
+    private RoaringBitmap listPendingChunks() {
+        return RoaringBitmap.or(tasks.stream().filter(SimulatedTask::isScan).map(task -> task.pendingUnits).iterator());
+    }
+
+    /** Returns true if any chunk moved. The share is that of the production convoy. */
+    boolean yieldChunks(YieldRequest request) {
+        RoaringBitmap chunks = UnitSets.decode(request.getChunks());
+        if (!request.getForced()) {
+            RoaringBitmap pending = listPendingChunks();
+            double excessShare = 1 - (double) request.getSuccessorBacklogNanos() / backlogNanos;
+            boolean justified = Backlogs.justifiesTransfer(backlogNanos, request.getSuccessorBacklogNanos(), tasks.size());
+            chunks = RoaringBitmap.and(chunks, pending).limit(justified ? (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4) : 0);
+        }
+        for (SimulatedTask task : tasks) {
+            if (task.isScan() && RoaringBitmap.intersects(task.pendingUnits, chunks)) {
+                task.listener.accept(createEvent().setReturned(TaskEvent.ReturnedUnits.newBuilder()
+                    .setUnits(UnitSets.encode(RoaringBitmap.and(task.pendingUnits, chunks))).setSuccessorId(request.getSuccessorId())).build());
+                task.pendingUnits.andNot(chunks);
+            }
+        }
+        return !chunks.isEmpty();
+    }
+
+    int getTaskCount() {
+        return tasks.size();
+    }
+}
