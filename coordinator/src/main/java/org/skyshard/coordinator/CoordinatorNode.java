@@ -19,7 +19,6 @@ import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.SynchronousQueries;
 import org.skyshard.coordinator.release.ReleaseService;
-import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
 
@@ -58,7 +57,10 @@ public final class CoordinatorNode implements AutoCloseable {
         this.releases = new ReleaseService(runtime);
         this.periodicTasks = List.of(
                 new BackgroundTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
-                new BackgroundTask("lease renewal", QueryScopes.LEASE_DURATION.dividedBy(8), leases::renewAll),
+                new BackgroundTask(
+                        "lease renewal",
+                        localExecutor.getScopes().getLeaseDuration().dividedBy(8),
+                        leases::renewAll),
                 new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitScans));
     }
 

@@ -89,6 +89,7 @@ public final class QueryRunner {
                 settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
                 settings.getDuration("query.unavailable_grace", defaults.maximumUnavailableGrace()),
                 settings.getDuration("query.holder_timeout", defaults.holderTimeout()),
+                settings.getDuration("query.replication_age", defaults.replicationAge()),
                 settings.getDuration("query.hedge_delay", defaults.hedgeDelay()),
                 settings.getInt("query.duplicated_percent", defaults.duplicatedPercent()));
     }
@@ -106,6 +107,7 @@ public final class QueryRunner {
                 Comparators.min(defaultGrace, settings.maximumUnavailableGrace()),
                 settings.maximumUnavailableGrace(),
                 settings.holderTimeout(),
+                settings.replicationAge(),
                 settings.hedgeDelay(),
                 settings.duplicatedPercent());
     }

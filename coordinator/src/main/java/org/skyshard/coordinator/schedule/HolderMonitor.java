@@ -23,13 +23,10 @@ record HolderMonitor(SchedulerContext context, MaintenanceTasks maintenance) {
         return stage.listHolders().stream().allMatch(this::isReadable);
     }
 
-    private boolean isReadable(HeldPartials held) {
-        return held.requiredCheck == null && isRunning(held.holder);
-    }
-
-    boolean isRunning(HeldPartials.Holder holder) {
-        return context.environment().isReachable(holder.id())
-                && !context.environment().isLost(holder.id(), holder.incarnation());
+    boolean isReadable(HeldPartials held) {
+        return held.requiredCheck == null
+                && context.environment().isReachable(held.holder.id())
+                && !context.environment().isLost(held.holder.id(), held.holder.incarnation());
     }
 
     void inspectHolders(StageExecution stage) {

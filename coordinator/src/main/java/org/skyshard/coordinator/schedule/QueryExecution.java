@@ -41,7 +41,7 @@ public final class QueryExecution {
     private final ChunkBalancer balancer;
     private final MaintenanceTasks maintenance;
     private final HolderMonitor holders;
-    private final InputReplicator replicator;
+    private final OutputReplicator replicator;
     private final FailureRounds heapErrors;
     private final FailureRounds readFailures;
     private final long startNanos;
@@ -65,7 +65,7 @@ public final class QueryExecution {
         this.balancer = new ChunkBalancer(query, environment);
         this.maintenance = new MaintenanceTasks(context);
         this.holders = new HolderMonitor(context, maintenance);
-        this.replicator = new InputReplicator(context, maintenance, holders);
+        this.replicator = new OutputReplicator(context, maintenance, holders);
         this.heapErrors = new FailureRounds(snapshot.getHeapErrorCount(), startNanos);
         this.readFailures = new FailureRounds(0, startNanos);
         for (Stage stage : query.plan().getStagesList()) {
@@ -364,7 +364,7 @@ public final class QueryExecution {
     }
 
     private boolean isConsumable(StageExecution stage) {
-        return stage.isComplete() && stage.copyTaskCount == 0 && holders.isReadable(stage);
+        return stage.isComplete() && (stage.copiedNames.isEmpty() || !stage.isBroadcast()) && holders.isReadable(stage);
     }
 
     public boolean isComplete() {

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param unavailableGrace how long a unit may have no reachable replica before the query fails
  * @param maximumUnavailableGrace what that period can grow to for a query that has run long
  * @param holderTimeout the longest wait for an unreachable node that holds accepted output
+ * @param replicationAge the elapsed time from which a query keeps a replica of all its output
  * @param hedgeDelay when an interactive task is duplicated within the hedging budget; at ten times this, regardless
  * @param duplicatedPercent the last share of a scan's chunks, which idle replicas may duplicate
  */
@@ -19,6 +20,7 @@ public record SchedulerSettings(
         Duration unavailableGrace,
         Duration maximumUnavailableGrace,
         Duration holderTimeout,
+        Duration replicationAge,
         Duration hedgeDelay,
         int duplicatedPercent) {
     public static final SchedulerSettings DEFAULT = new SchedulerSettings(
@@ -27,6 +29,7 @@ public record SchedulerSettings(
             Duration.ofSeconds(15),
             Duration.ofMinutes(5),
             Duration.ofMinutes(5),
+            Duration.ofMinutes(30),
             Duration.ofMillis(40),
             3);
 
@@ -37,6 +40,7 @@ public record SchedulerSettings(
                 unavailableGrace,
                 maximumUnavailableGrace,
                 holderTimeout,
+                replicationAge,
                 delay,
                 duplicatedPercent);
     }

@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.schedule;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -59,7 +61,10 @@ final class StageExecution {
     /** In the query's elapsed time. */
     long nextReplicationNanos;
 
-    int copyTaskCount;
+    long nextBroadcastReplicationNanos;
+
+    /** The partials that are being copied, once for each target. They must not change meanwhile. */
+    final Multiset<String> copiedNames = HashMultiset.create();
 
     private final ChunkLedger<Partial> ledger;
     private final InlineBudget inlineBudget;
@@ -111,12 +116,13 @@ final class StageExecution {
         HeldPartials held = partialsByHolder.get(HeldPartials.Holder.fromPartial(partial));
         if (held != null
                 && !consumers.isEmpty()
+                && !copiedNames.contains(partial.getName())
                 && (isChunkStage() || stage.getOutput().getKind() != StageOutput.Kind.GATHER)) {
-            String series = Partials.getSeries(partial);
+
             for (Partial earlier : held.listPartials()) {
                 if (!earlier.getName().equals(partial.getName())
-                        && Partials.getSeries(earlier).equals(series)
-                        && earlier.getReplicasCount() + partial.getReplicasCount() == 0) {
+                        && !copiedNames.contains(earlier.getName())
+                        && Partials.areMergeable(earlier, partial)) {
                     removePartial(partial);
                     replacePartial(earlier, Partials.mergePartials(earlier, partial));
                     break;

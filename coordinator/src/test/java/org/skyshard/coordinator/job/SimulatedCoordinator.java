@@ -27,13 +27,14 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     final QueryExecution execution;
     boolean running = true;
     long pausedUntil;
-    /** With so few chunks, the default share would never duplicate one. */
+    /** With so few chunks, the default share would never duplicate one, and no query would reach the default replication age. */
     private static final SchedulerSettings SETTINGS = new SchedulerSettings(
             SchedulerSettings.DEFAULT.heartbeatTimeout(),
             SchedulerSettings.DEFAULT.progressTimeout(),
             SchedulerSettings.DEFAULT.unavailableGrace(),
             SchedulerSettings.DEFAULT.maximumUnavailableGrace(),
             SchedulerSettings.DEFAULT.holderTimeout(),
+            Duration.ofSeconds(6),
             SchedulerSettings.DEFAULT.hedgeDelay(),
             15);
 

@@ -158,6 +158,19 @@ final class SimulatedWorker {
 
         private void scanChunks() {
             RoaringBitmap chunks = pendingUnits.limit(1 + simulation.random.nextInt(3));
+            if (chunks.contains(0) && simulation.poison != Simulation.Poison.NONE) {
+                simulation.poisonCount++;
+                if (simulation.poison == Simulation.Poison.HEAP_ERROR) {
+                    finish(TaskEvent.newBuilder()
+                            .setHeapExhausted(true)
+                            .setFailure(Failure.newBuilder().setCode("RESOURCE_EXHAUSTED")));
+                } else {
+                    send(TaskEvent.newBuilder());
+                    kill(true);
+                    simulation.clock.schedule(2000, () -> alive = true);
+                }
+                return;
+            }
             pendingUnits.andNot(chunks);
             List<Row> rows = new ArrayList<>();
             for (int chunk : chunks.toArray()) {

@@ -38,6 +38,12 @@ final class Simulation {
     private static final String JOB_ID = "00000000-0000000-000000000000000000000000";
     private static final long TIMEOUT_MILLIS = 1_000_000;
 
+    enum Poison {
+        NONE,
+        HEAP_ERROR,
+        CRASH
+    }
+
     record Row(int chunk, int partition, int attempt) {}
 
     final Random random;
@@ -49,6 +55,11 @@ final class Simulation {
     final long bytesPerRow;
     final boolean repeatable;
     List<Partial> result;
+
+    /** What executing chunk 0 does to a worker. */
+    Poison poison = Poison.NONE;
+
+    int poisonCount;
     private final List<List<String>> replicas = new ArrayList<>();
     private final Set<String> destroyedWorkers = new HashSet<>();
     private final QueryPlan plan;
@@ -129,8 +140,7 @@ final class Simulation {
                 interactive);
     }
 
-    /** Runs the job to its end, verifies the outcome and returns the final record. */
-    JobRecord run() {
+    private void startJob() {
         store.createRecord(JobRecord.newBuilder()
                 .setFormatVersion(JobStore.FORMAT_VERSION)
                 .setId(JOB_ID)
@@ -139,6 +149,30 @@ final class Simulation {
                 .setEpoch(1)
                 .build());
         owner = new SimulatedCoordinator(this, getRecord());
+    }
+
+    private void runUntilEnd() {
+        while (JobStore.isActive(getRecord())) {
+            assertThat(clock.getMillis()).as("the job ends").isLessThan(TIMEOUT_MILLIS);
+            clock.runNextEvent();
+        }
+    }
+
+    /** Runs a job that harms every worker that executes its chunk 0, while its owner crashes every 20 s. Returns its error. */
+    String runPoisonedJob(Poison newPoison) {
+        poison = newPoison;
+        workers.values().forEach(worker -> worker.corruptChunks.clear());
+        startJob();
+        for (long millis = 20_000; millis < TIMEOUT_MILLIS; millis += 20_000) {
+            clock.schedule(millis, () -> replaceOwner(true));
+        }
+        runUntilEnd();
+        return getRecord().getError().getMessage();
+    }
+
+    /** Runs the job to its end, verifies the outcome and returns the final record. */
+    JobRecord run() {
+        startJob();
         for (int count = random.nextInt(9); count > 0; count--) {
             clock.schedule(random.nextInt(15_000), this::injectFault);
         }
@@ -147,10 +181,7 @@ final class Simulation {
                     random.nextInt(2000),
                     () -> replicas.get(random.nextInt(CHUNK_COUNT)).forEach(id -> stopWorker(workers.get(id), true)));
         }
-        while (JobStore.isActive(getRecord())) {
-            assertThat(clock.getMillis()).as("the job ends").isLessThan(TIMEOUT_MILLIS);
-            clock.runNextEvent();
-        }
+        runUntilEnd();
         verifyOutcome(getRecord());
         return getRecord();
     }

@@ -27,6 +27,20 @@ class SimulationTest {
     }
 
     @Test
+    void failsAQueryThatHarmsItsWorkersByName() {
+        for (long seed = 0; seed < 100; seed++) {
+            Simulation heapErrors = new Simulation(seed);
+            assertThat(heapErrors.runPoisonedJob(Simulation.Poison.HEAP_ERROR))
+                    .contains("needs more memory than worker-");
+            assertThat(heapErrors.poisonCount).isBetween(3, 6);
+            Simulation crashes = new Simulation(seed);
+            assertThat(crashes.runPoisonedJob(Simulation.Poison.CRASH))
+                    .contains("lost its node 8 times", "at chunks [0");
+            assertThat(crashes.poisonCount).isLessThan(25);
+        }
+    }
+
+    @Test
     void repeatsAScheduleFromItsSeed() {
         for (long seed = 0; seed < 50; seed++) {
             assertThat(runSchedule(seed).toBuilder().clearWriteId().build())

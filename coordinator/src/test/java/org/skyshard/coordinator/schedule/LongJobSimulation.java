@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.schedule;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,10 +24,10 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * The production scheduler on 300 simulated workers, in steps of simulated time. Each job scans 200,000 chunks in eight
- * hours and shuffles 40 TB, so all of its progress is in files on the workers.
+ * hours and shuffles 40 TB, so all of its progress is in files on the workers. Writing and copying that output takes no time.
  */
 final class LongJobSimulation {
     static final int WORKER_COUNT = 300;
@@ -36,9 +38,23 @@ final class LongJobSimulation {
     private static final long RESTART_NANOS = Duration.ofMinutes(2).toNanos();
 
     /** Heartbeats arrive once in each step. */
-    private static final SchedulerSettings SETTINGS = new SchedulerSettings(Duration.ofSeconds(60), SchedulerSettings.DEFAULT.progressTimeout(), SchedulerSettings.DEFAULT.unavailableGrace(), SchedulerSettings.DEFAULT.maximumUnavailableGrace(), SchedulerSettings.DEFAULT.holderTimeout(), SchedulerSettings.DEFAULT.hedgeDelay(), SchedulerSettings.DEFAULT.duplicatedPercent());
+    private static final SchedulerSettings SETTINGS = new SchedulerSettings(
+            Duration.ofSeconds(60),
+            SchedulerSettings.DEFAULT.progressTimeout(),
+            SchedulerSettings.DEFAULT.unavailableGrace(),
+            SchedulerSettings.DEFAULT.maximumUnavailableGrace(),
+            SchedulerSettings.DEFAULT.holderTimeout(),
+            SchedulerSettings.DEFAULT.replicationAge(),
+            SchedulerSettings.DEFAULT.hedgeDelay(),
+            SchedulerSettings.DEFAULT.duplicatedPercent());
 
-    record Outcome(double hours, double executionsPerChunk, int lostWorkerCount, int maximumRequestBytes, int maximumSnapshotBytes, int maximumWorkerTaskCount) {}
+    record Outcome(
+            double hours,
+            double executionsPerChunk,
+            int lostWorkerCount,
+            int maximumRequestBytes,
+            int maximumSnapshotBytes,
+            int maximumWorkerTaskCount) {}
 
     final Map<String, SimulatedConvoy> workers = new LinkedHashMap<>();
     long nanos;
@@ -53,13 +69,18 @@ final class LongJobSimulation {
 
     LongJobSimulation(long seed) {
         random = new Random(seed);
-        List<String> ids = IntStream.range(0, WORKER_COUNT).mapToObj("worker-%03d"::formatted).toList();
+        List<String> ids = IntStream.range(0, WORKER_COUNT)
+                .mapToObj("worker-%03d"::formatted)
+                .toList();
         ids.forEach(id -> workers.put(id, new SimulatedConvoy(this, id)));
         for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
             // As in production, the second replicas of a worker's chunks are spread evenly over its peers.
-int peer = chunk / WORKER_COUNT % SCATTER_WIDTH;
-int distance = (1 + peer / 2) * (1 + peer / 2) * (peer % 2 == 0 ? 1 : -1);
-            replicas.add(List.of(ids.get(chunk % WORKER_COUNT), ids.get(Math.floorMod(chunk + distance, WORKER_COUNT)), ids.get(Math.floorMod(chunk - distance, WORKER_COUNT))));
+            int peer = chunk / WORKER_COUNT % SCATTER_WIDTH;
+            int distance = (1 + peer / 2) * (1 + peer / 2) * (peer % 2 == 0 ? 1 : -1);
+            replicas.add(List.of(
+                    ids.get(chunk % WORKER_COUNT),
+                    ids.get(Math.floorMod(chunk + distance, WORKER_COUNT)),
+                    ids.get(Math.floorMod(chunk - distance, WORKER_COUNT))));
             for (String id : replicas.getLast()) {
                 chunksByWorker.computeIfAbsent(id, _ -> new RoaringBitmap()).add(chunk);
             }
@@ -68,17 +89,21 @@ int distance = (1 + peer / 2) * (1 + peer / 2) * (peer % 2 == 0 ? 1 : -1);
 
     /** With faults, a worker restarts every 10 minutes, and another is lost for good every hour. */
     Outcome runJobs(int jobCount, boolean injectsFaults) {
-        List<QueryExecution> jobs = IntStream.range(0, jobCount).mapToObj(index -> new Job("job-" + index).execution).toList();
+        List<QueryExecution> jobs = IntStream.range(0, jobCount)
+                .mapToObj(index -> new Job("job-" + index).execution)
+                .toList();
         long faultOffsetNanos = random.nextInt(360) * STEP_NANOS;
         int lostWorkerCount = 0;
         int maximumTaskCount = 0;
         List<QueryExecution> running = new ArrayList<>(jobs);
         while (!running.isEmpty()) {
             assertThat(Duration.ofNanos(nanos)).isLessThan(Duration.ofHours(24));
-            if (injectsFaults && (nanos + faultOffsetNanos) % Duration.ofMinutes(10).toNanos() == 0) {
+            if (injectsFaults
+                    && (nanos + faultOffsetNanos) % Duration.ofMinutes(10).toNanos() == 0) {
                 chooseWorker().killProcess(nanos + RESTART_NANOS);
             }
-            if (injectsFaults && (nanos + faultOffsetNanos) % Duration.ofHours(1).toNanos() == 0) {
+            if (injectsFaults
+                    && (nanos + faultOffsetNanos) % Duration.ofHours(1).toNanos() == 0) {
                 chooseWorker().killProcess(Long.MAX_VALUE);
                 lostWorkerCount++;
             }
@@ -92,14 +117,26 @@ int distance = (1 + peer / 2) * (1 + peer / 2) * (peer % 2 == 0 ? 1 : -1);
             running.forEach(QueryExecution::advance);
             running.removeIf(QueryExecution::isComplete);
             nanos += STEP_NANOS;
-if (Boolean.getBoolean("debug") && nanos % (60*STEP_NANOS)==0) System.out.println("DBG " + nanos/3.6e12 + " " + jobs.getFirst().getProgress().acceptedUnitCount() + " busy=" + workers.values().stream().filter(w -> w.getTaskCount()>0).count() + jobs.getFirst().getProgress().counters());//DBG
         }
-        return new Outcome(nanos / 3.6e12, (double) workers.values().stream().mapToLong(worker -> worker.executionCount).sum() / jobCount / CHUNK_COUNT,
-            lostWorkerCount, maximumRequestBytes, jobs.stream().mapToInt(job -> job.createSnapshot().getSerializedSize()).max().orElseThrow(), maximumTaskCount);
+        return new Outcome(
+                nanos / 3.6e12,
+                (double) workers.values().stream()
+                                .mapToLong(worker -> worker.executionCount)
+                                .sum()
+                        / jobCount
+                        / CHUNK_COUNT,
+                lostWorkerCount,
+                maximumRequestBytes,
+                jobs.stream()
+                        .mapToInt(job -> job.createSnapshot().getSerializedSize())
+                        .max()
+                        .orElseThrow(),
+                maximumTaskCount);
     }
 
     private SimulatedConvoy chooseWorker() {
-        List<SimulatedConvoy> candidates = workers.values().stream().filter(SimulatedConvoy::isUp).toList();
+        List<SimulatedConvoy> candidates =
+                workers.values().stream().filter(SimulatedConvoy::isUp).toList();
         return candidates.get(random.nextInt(candidates.size()));
     }
 
@@ -108,76 +145,134 @@ if (Boolean.getBoolean("debug") && nanos % (60*STEP_NANOS)==0) System.out.printl
 
         Job(String id) {
             QueryPlan.Builder plan = QueryPlan.newBuilder();
-            plan.addStagesBuilder().setKind(Stage.Kind.CHUNKS).setRoot(PlanNode.newBuilder().setScan(Scan.getDefaultInstance())).setOutput(StageOutput.newBuilder().setKind(StageOutput.Kind.HASH));
-            plan.addStagesBuilder().setKind(Stage.Kind.PARTITIONS).setUnitCount(PARTITION_COUNT).setRoot(PlanNode.newBuilder().setStageInput(StageInput.getDefaultInstance()));
-            execution = new QueryExecution(new QuerySpecification(QueryKey.newBuilder().setId(id).setEpoch(1).build(), plan.build(), "dr1", "hash",
-                Map.of(0, new StageChunks(RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0, false)), this, false), SETTINGS, this, ExecutionSnapshot.getDefaultInstance());
+            plan.addStagesBuilder()
+                    .setKind(Stage.Kind.CHUNKS)
+                    .setRoot(PlanNode.newBuilder().setScan(Scan.getDefaultInstance()))
+                    .setOutput(StageOutput.newBuilder().setKind(StageOutput.Kind.HASH));
+            plan.addStagesBuilder()
+                    .setKind(Stage.Kind.PARTITIONS)
+                    .setUnitCount(PARTITION_COUNT)
+                    .setRoot(PlanNode.newBuilder().setStageInput(StageInput.getDefaultInstance()));
+            execution = new QueryExecution(
+                    new QuerySpecification(
+                            QueryKey.newBuilder().setId(id).setEpoch(1).build(),
+                            plan.build(),
+                            "dr1",
+                            "hash",
+                            Map.of(
+                                    0,
+                                    new StageChunks(
+                                            RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0, false)),
+                            this,
+                            false),
+                    SETTINGS,
+                    this,
+                    ExecutionSnapshot.getDefaultInstance());
         }
 
         @Override
         public Runnable startTask(Task task, TaskRequest request) {
             maximumRequestBytes = Math.max(maximumRequestBytes, request.getSerializedSize());
-            return workers.get(task.getNodeId()).startTask(request, event -> messages.add(event == null ? () -> execution.handleDisconnect(task) : () -> execution.handleEvent(task, event)));
+            return workers.get(task.getNodeId())
+                    .startTask(
+                            request,
+                            event -> messages.add(
+                                    event == null
+                                            ? () -> execution.handleDisconnect(task)
+                                            : () -> execution.handleEvent(task, event)));
         }
 
         @Override
         public void requestYield(List<String> workerIds, YieldRequest request) {
-            messages.add(() -> { var _ = workerIds.stream().anyMatch(id -> workers.get(id).yieldChunks(request)); });
+            messages.add(() -> {
+                var _ = workerIds.stream().anyMatch(id -> workers.get(id).yieldChunks(request));
+            });
         }
 
         @Override
-        public List<String> getWorkers(int chunk) { return replicas.get(chunk); }
+        public List<String> getWorkers(int chunk) {
+            return replicas.get(chunk);
+        }
 
         @Override
-        public RoaringBitmap getChunks(String workerId) { return chunksByWorker.get(workerId); }
+        public RoaringBitmap getChunks(String workerId) {
+            return chunksByWorker.get(workerId);
+        }
 
         @Override
-        public long getNanos() { return nanos; }
+        public long getNanos() {
+            return nanos;
+        }
 
         @Override
-        public String getLocalNodeId() { return "coordinator"; }
+        public String getLocalNodeId() {
+            return "coordinator";
+        }
 
         @Override
-        public List<String> getReachableWorkers() { return workers.keySet().stream().filter(this::isReachable).toList(); }
+        public List<String> getReachableWorkers() {
+            return workers.keySet().stream().filter(this::isReachable).toList();
+        }
 
         @Override
-        public boolean isReachable(String nodeId) { return workers.get(nodeId).isUp(); }
+        public boolean isReachable(String nodeId) {
+            return workers.get(nodeId).isUp();
+        }
 
         @Override
-        public boolean isLost(String nodeId) { return !isReachable(nodeId); }
+        public boolean isLost(String nodeId) {
+            return !isReachable(nodeId);
+        }
 
         @Override
-        public boolean isLost(String nodeId, long incarnation) { return isLost(nodeId) || workers.get(nodeId).incarnation != incarnation; }
+        public boolean isLost(String nodeId, long incarnation) {
+            return isLost(nodeId) || workers.get(nodeId).incarnation != incarnation;
+        }
 
         @Override
-        public void reportFailure(String nodeId) {  }
+        public void reportFailure(String nodeId) {}
 
         @Override
-        public void reportStall(String workerId) { throw new AssertionError(workerId + " has not stalled"); }
+        public void reportStall(String workerId) {
+            throw new AssertionError(workerId + " has not stalled");
+        }
 
         @Override
-        public long getStallNanos(String workerId) { return -1; }
+        public long getStallNanos(String workerId) {
+            return -1;
+        }
 
         @Override
-        public List<String> listStalledWorkers() { return List.of(); }
+        public List<String> listStalledWorkers() {
+            return List.of();
+        }
 
         @Override
-        public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {  }
+        public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {}
 
         @Override
-        public boolean reportSlowTask(String nodeId) { return false; }
+        public boolean reportSlowTask(String nodeId) {
+            return false;
+        }
 
         @Override
-        public WorkerLoads getWorkerLoads() { return workerLoads; }
+        public WorkerLoads getWorkerLoads() {
+            return workerLoads;
+        }
 
         @Override
-        public InlineBudget getInlineBudget() { return inlineBudget; }
+        public InlineBudget getInlineBudget() {
+            return inlineBudget;
+        }
 
         @Override
-        public boolean hasQuorum() { return true; }
+        public boolean hasQuorum() {
+            return true;
+        }
 
         @Override
-        public String getFailureDomain(String nodeId) { return nodeId; }
-
+        public String getFailureDomain(String nodeId) {
+            return nodeId;
+        }
     }
 }

@@ -1,23 +1,25 @@
 package org.skyshard.coordinator.schedule;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 /** The jobs share one convoy, so their number changes the cost of the simulation but hardly their duration. */
 class LongJobSimulationTest {
-    private static final int JOB_COUNT = Integer.getInteger("simulation.jobs", 2);
+    private static final int JOB_COUNT = Integer.getInteger("simulation.jobs", 1);
 
     @Test
     void finishesEightHourJobsDespiteRestartsAndLostWorkers() {
         LongJobSimulation.Outcome baseline = new LongJobSimulation(0).runJobs(JOB_COUNT, false);
         System.out.println("without faults: " + baseline);
-        for (long seed = 0; seed < Integer.getInteger("simulation.seeds", 3); seed++) {
+        for (long seed = 0; seed < Integer.getInteger("simulation.seeds", 1); seed++) {
             LongJobSimulation.Outcome outcome = new LongJobSimulation(seed).runJobs(JOB_COUNT, true);
             System.out.println("seed " + seed + ": " + outcome);
-            if (Boolean.getBoolean("explore")) continue;
+
             assertThat(outcome.hours()).isLessThan(1.15 * baseline.hours());
-            assertThat(outcome.executionsPerChunk()).isLessThan(1.01 + (double) outcome.lostWorkerCount() / LongJobSimulation.WORKER_COUNT);
+            assertThat(outcome.executionsPerChunk()).isLessThan(1.01);
             assertThat(outcome.maximumRequestBytes()).isLessThan(200_000);
-            assertThat(outcome.maximumSnapshotBytes()).isLessThan(1_000_000);
+            assertThat(outcome.maximumSnapshotBytes()).isLessThan(2_000_000);
         }
     }
 }

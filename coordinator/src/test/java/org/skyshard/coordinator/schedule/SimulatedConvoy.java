@@ -2,24 +2,29 @@ package org.skyshard.coordinator.schedule;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Failure;
+import org.skyshard.exchange.protocol.Maintenance;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.SealInterval;
+
 /**
  * A worker of {@link LongJobSimulation}. One visit of a chunk serves all scans that need it, and writes 200 MB of shuffle
  * output for each. The tasks of later stages take a fixed time for each partition.
  */
 final class SimulatedConvoy {
-    static final long VISIT_NANOS = Duration.ofHours(8).toNanos() / (LongJobSimulation.CHUNK_COUNT / LongJobSimulation.WORKER_COUNT);
+    static final long VISIT_NANOS =
+            Duration.ofHours(8).toNanos() / (LongJobSimulation.CHUNK_COUNT / LongJobSimulation.WORKER_COUNT);
     private static final long PARTITION_NANOS = Duration.ofMinutes(2).toNanos();
     private static final long OUTPUT_BYTES_PER_CHUNK = 200_000_000;
 
@@ -30,7 +35,7 @@ final class SimulatedConvoy {
 
     private final LongJobSimulation simulation;
     private final List<SimulatedTask> tasks = new ArrayList<>();
-    private int fileCount;
+    private final Map<String, Integer> fileCounts = new HashMap<>();
     private int nextChunk;
     private long visitEndNanos;
     private long requestNanos;
@@ -61,9 +66,16 @@ final class SimulatedConvoy {
             int unitCount = unsealedUnits.getCardinality();
             sealNanos = simulation.nanos;
             sealInterval.recordPartial(unitCount, 0, sealNanos - startNanos);
-            listener.accept(createEvent().setPartial(Partial.newBuilder().setName(id + "-" + incarnation + "." + fileCount++)
-                .setUnits(UnitSets.encode(unsealedUnits)).setRowCount(unitCount).setByteCount(unitCount * OUTPUT_BYTES_PER_CHUNK)
-                .setExecutionNanos(unitCount * (isScan() ? VISIT_NANOS : PARTITION_NANOS)).setHolderId(id).setHolderIncarnation(incarnation)).build());
+            listener.accept(createEvent()
+                    .setPartial(Partial.newBuilder()
+                            .setName(createName(request))
+                            .setUnits(UnitSets.encode(unsealedUnits))
+                            .setRowCount(unitCount)
+                            .setByteCount(unitCount * OUTPUT_BYTES_PER_CHUNK)
+                            .setExecutionNanos(unitCount * (isScan() ? VISIT_NANOS : PARTITION_NANOS))
+                            .setHolderId(id)
+                            .setHolderIncarnation(incarnation))
+                    .build());
             unsealedUnits.clear();
         }
 
@@ -95,15 +107,29 @@ final class SimulatedConvoy {
         SimulatedTask task = new SimulatedTask(request, listener);
         tasks.add(task);
         if (request.hasMaintenance()) {
-            PartialList.Builder intact = PartialList.newBuilder().addAllPartials(request.getMaintenance().getPartialsList());
-            intact.getPartialsBuilderList().forEach(partial -> partial.setHolderIncarnation(incarnation));
+            PartialList.Builder intact = PartialList.newBuilder()
+                    .addAllPartials(request.getMaintenance().getPartialsList());
+            for (Partial.Builder partial : intact.getPartialsBuilderList()) {
+                partial.setHolderId(id).setHolderIncarnation(incarnation).clearReplicas();
+                if (request.getMaintenance().getKind() == Maintenance.Kind.COPY) {
+                    partial.setName(createName(request)).clearFileNumbers();
+                }
+            }
             task.endTask(createEvent().setMaintained(intact));
         }
         return () -> tasks.remove(task);
     }
 
+    private String createName(TaskRequest request) {
+        return id + "-" + incarnation + "."
+                + fileCounts.merge(request.getQuery().getId(), 1, Integer::sum);
+    }
+
     private TaskEvent.Builder createEvent() {
-        return TaskEvent.newBuilder().setProgressCount(simulation.nanos).setBacklogNanos(backlogNanos).setStarted(true);
+        return TaskEvent.newBuilder()
+                .setProgressCount(simulation.nanos)
+                .setBacklogNanos(backlogNanos)
+                .setStarted(true);
     }
 
     void advanceTime() {
@@ -137,10 +163,14 @@ final class SimulatedConvoy {
         visitEndNanos = (riders.isEmpty() ? simulation.nanos : visitEndNanos) + (pending.isEmpty() ? 0 : VISIT_NANOS);
         int chunk = (int) (pending.nextValue(nextChunk) >= 0 ? pending.nextValue(nextChunk) : pending.nextValue(0));
         nextChunk = chunk + 1;
-        riders = tasks.stream().filter(task -> task.isScan() && task.pendingUnits.checkedRemove(chunk)).toList();
+        riders = tasks.stream()
+                .filter(task -> task.isScan() && task.pendingUnits.checkedRemove(chunk))
+                .toList();
         if (!riders.isEmpty() && simulation.nanos - requestNanos > backlogNanos / 4) {
             requestNanos = simulation.nanos;
-            riders.getLast().listener.accept(createEvent().setRequestsChunks(true).build());
+            riders.getLast()
+                    .listener
+                    .accept(createEvent().setRequestsChunks(true).build());
         }
     }
 
@@ -148,7 +178,9 @@ final class SimulatedConvoy {
         for (Partial input : task.request.getInputsOrThrow(0).getPartialsList()) {
             if (!simulation.workers.get(input.getHolderId()).isUp()) {
                 if (simulation.nanos - task.sealNanos > PARTITION_NANOS + task.request.getInputTimeoutNanos()) {
-                    task.endTask(createEvent().setUnreadablePartial(input.getName()).setUnreadableCause(Failure.newBuilder().setCode("UNAVAILABLE")));
+                    task.endTask(createEvent()
+                            .setUnreadablePartial(input.getName())
+                            .setUnreadableCause(Failure.newBuilder().setCode("UNAVAILABLE")));
                 }
                 return;
             }
@@ -159,7 +191,10 @@ final class SimulatedConvoy {
     }
 
     private RoaringBitmap listPendingChunks() {
-        return RoaringBitmap.or(tasks.stream().filter(SimulatedTask::isScan).map(task -> task.pendingUnits).iterator());
+        return RoaringBitmap.or(tasks.stream()
+                .filter(SimulatedTask::isScan)
+                .map(task -> task.pendingUnits)
+                .iterator());
     }
 
     /** Returns true if any chunk moved. The share is that of the production convoy. */
@@ -168,13 +203,18 @@ final class SimulatedConvoy {
         if (!request.getForced()) {
             RoaringBitmap pending = listPendingChunks();
             double excessShare = 1 - (double) request.getSuccessorBacklogNanos() / backlogNanos;
-            boolean justified = Backlogs.justifiesTransfer(backlogNanos, request.getSuccessorBacklogNanos(), tasks.size());
-            chunks = RoaringBitmap.and(chunks, pending).limit(justified ? (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4) : 0);
+            boolean justified =
+                    Backlogs.justifiesTransfer(backlogNanos, request.getSuccessorBacklogNanos(), tasks.size());
+            chunks = RoaringBitmap.and(chunks, pending)
+                    .limit(justified ? (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4) : 0);
         }
         for (SimulatedTask task : tasks) {
             if (task.isScan() && RoaringBitmap.intersects(task.pendingUnits, chunks)) {
-                task.listener.accept(createEvent().setReturned(TaskEvent.ReturnedUnits.newBuilder()
-                    .setUnits(UnitSets.encode(RoaringBitmap.and(task.pendingUnits, chunks))).setSuccessorId(request.getSuccessorId())).build());
+                task.listener.accept(createEvent()
+                        .setReturned(TaskEvent.ReturnedUnits.newBuilder()
+                                .setUnits(UnitSets.encode(RoaringBitmap.and(task.pendingUnits, chunks)))
+                                .setSuccessorId(request.getSuccessorId()))
+                        .build());
                 task.pendingUnits.andNot(chunks);
             }
         }

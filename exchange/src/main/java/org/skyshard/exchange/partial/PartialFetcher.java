@@ -79,17 +79,6 @@ public final class PartialFetcher {
         }
     }
 
-    /** Passes the verified frames of a GATHER output's partial to {@code writer}, without their row counts. */
-    public void copyPartial(String queryId, Partial partial, PartialWriter writer, Runnable cancellationCheck) {
-        try (FrameStream stream = openDirect(queryId, List.of(partial), List.of(0))) {
-            for (ByteString frames = stream.readFrames(); frames != null; frames = stream.readFrames()) {
-                cancellationCheck.run();
-                FrameCodec.verifyFrames(frames.asReadOnlyByteBuffer());
-                writer.writeFrames(0, frames, 0, 0);
-            }
-        }
-    }
-
     /** Returns the rows that the partial of a CHUNK output has for its {@code routed_chunks}. */
     public BatchSource openRoutedInput(String queryId, Partial partial) {
         List<Integer> chunks =
@@ -107,6 +96,9 @@ public final class PartialFetcher {
      * belong to the request's gRPC context, and end with it.
      */
     public Iterator<Frames> serveRequest(ReadPartialsRequest request) {
+        if (request.getWholeFiles()) {
+            return PartialCopier.readFiles(scopes, request);
+        }
         List<Partial> partials = request.getPartialsList();
         if (partials.stream().anyMatch(partial -> !partial.getHolderId().equals(scopes.nodeId))) {
             relayedTransferCount.increment();
@@ -153,15 +145,18 @@ public final class PartialFetcher {
                     ? openDirect(queryId, transfer.partials(), partitions)
                     : new LocalFrames(contact, () -> readLocalFiles(queryId, contact, partitions));
         }
+        return openRemote(
+                transfer, ReadPartialsRequest.newBuilder().setQueryId(queryId).addAllPartitions(partitions));
+    }
+
+    RemoteFrames openRemote(Transfer transfer, ReadPartialsRequest.Builder request) {
+        Partial contact = transfer.contact();
         return new RemoteFrames(
                 transfer,
                 TaskServiceGrpc.newBlockingV2Stub(runtime.getChannels()
-                                .getChannel(holderId, HostAndPort.fromString(contact.getHolderAddress())))
-                        .readPartials(ReadPartialsRequest.newBuilder()
-                                .setQueryId(queryId)
-                                .addAllPartials(transfer.partials())
-                                .addAllPartitions(partitions)
-                                .build()));
+                                .getChannel(contact.getHolderId(), HostAndPort.fromString(contact.getHolderAddress())))
+                        .readPartials(
+                                request.addAllPartials(transfer.partials()).build()));
     }
 
     private Iterator<ByteString> readLocalFiles(String queryId, Partial partial, List<Integer> partitions) {

@@ -16,6 +16,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.PartialIndex;
 
 /**
@@ -59,6 +60,21 @@ public record PartialFile(Path path, PartialIndex index) {
     public Iterator<ByteString> readPartition(int partition) {
         return IntStream.range(findFirstExtent(partition), findFirstExtent(partition + 1))
                 .mapToObj(this::readExtent)
+                .iterator();
+    }
+
+    /** Returns the messages that transfer the whole file. */
+    Iterator<Frames> readExtents() {
+        int extentCount = index.getExtentOffsetsCount();
+        return IntStream.rangeClosed(0, extentCount)
+                .mapToObj(extent -> extent == extentCount
+                        ? Frames.newBuilder()
+                                .setCompletedFile(index.getPartial())
+                                .build()
+                        : Frames.newBuilder()
+                                .setPartition(index.getExtentPartitions(extent))
+                                .setData(readExtent(extent))
+                                .build())
                 .iterator();
     }
 

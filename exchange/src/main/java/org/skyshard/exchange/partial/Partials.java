@@ -1,5 +1,7 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.UnitSets;
@@ -19,7 +21,7 @@ public final class Partials {
         return series + "." + number;
     }
 
-    public static String getSeries(Partial partial) {
+    private static String getSeries(Partial partial) {
         return partial.getName().substring(0, partial.getName().lastIndexOf('.'));
     }
 
@@ -38,7 +40,14 @@ public final class Partials {
                 .toList();
     }
 
-    /** Returns the union of two partials of one series and stage, under the name of {@code first}. */
+    /** Returns true if the partials, and their replicas pairwise, belong to one series. */
+    public static boolean areMergeable(Partial first, Partial second) {
+        return getSeries(first).equals(getSeries(second))
+                && Lists.transform(first.getReplicasList(), Partials::getSeries)
+                        .equals(Lists.transform(second.getReplicasList(), Partials::getSeries));
+    }
+
+    /** Returns the union of two mergeable partials of one stage, under the name of {@code first}. */
     public static Partial mergePartials(Partial first, Partial second) {
         RoaringBitmap numbers = RoaringBitmap.or(getFileNumbers(first), getFileNumbers(second));
         RoaringBitmap units = RoaringBitmap.or(UnitSets.decode(first.getUnits()), UnitSets.decode(second.getUnits()));
@@ -52,6 +61,11 @@ public final class Partials {
                 .setExecutionNanos(first.getExecutionNanos() + second.getExecutionNanos())
                 .setPartitionCount(Math.max(first.getPartitionCount(), second.getPartitionCount()))
                 .clearReplicas()
+                .addAllReplicas(Streams.zip(
+                                first.getReplicasList().stream(),
+                                second.getReplicasList().stream(),
+                                Partials::mergePartials)
+                        .toList())
                 .build();
     }
 }

@@ -83,6 +83,15 @@ public final class QueryScope {
         }
     }
 
+    /** A replica is optional, so it must leave half of the quota and most of the free space to the files that are not. */
+    void checkRoomForReplica(long bytes) {
+        if (diskByteCount.get() + bytes > owner.diskQuotaBytes / 2
+                || diskByteCount.get() + bytes > owner.fileStore.getAvailableBytes() / 4) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED, owner.nodeId + " has no room for a replica of " + bytes + " bytes");
+        }
+    }
+
     String createPartialName() {
         return Partials.createName(series, partialCount.incrementAndGet());
     }

@@ -36,13 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class QueryScopes {
     private static final Logger LOG = LoggerFactory.getLogger(QueryScopes.class);
 
-    public static final Duration LEASE_DURATION = Duration.ofMinutes(2);
-
     final NodeRuntime runtime;
     final String nodeId;
     final FileStore fileStore;
     final long diskQuotaBytes;
     final Cache<Path, PartialFile> openFiles;
+    private final Duration leaseDuration;
     private final MemoryBudget scanMemory;
     private final MemoryBudget interactiveMemory;
 
@@ -56,6 +55,7 @@ public final class QueryScopes {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
         this.nodeId = configuration.id();
+        this.leaseDuration = configuration.settings().getDuration("query.partial_lease", Duration.ofMinutes(2));
         this.fileStore = runtime.getFileStore();
         this.diskQuotaBytes = configuration.settings().getBytes("query.disk_quota", 1L << 40);
         this.scanMemory = new MemoryBudget(
@@ -64,12 +64,16 @@ public final class QueryScopes {
         this.outputMemory = new MemoryBudget(configuration.memoryBytes() / 16, null);
         this.openFiles = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .expireAfterAccess(LEASE_DURATION)
+                .expireAfterAccess(leaseDuration)
                 .maximumWeight(configuration.memoryBytes() / 64)
                 .<Path, PartialFile>weigher((_, file) -> file.estimateHeapBytes())
                 .build();
         restoreScopes(true);
         restoreScopes(false);
+    }
+
+    public Duration getLeaseDuration() {
+        return leaseDuration;
     }
 
     Path getRootDirectory(boolean isJob) {
@@ -82,7 +86,7 @@ public final class QueryScopes {
             QueryScope scope = createScope(queryId, isJob, false);
             scope.restoreFiles();
             // A job may have ended while this node was down.
-            scope.renewalNanos = System.nanoTime() - (isJob ? LEASE_DURATION.toNanos() : 0);
+            scope.renewalNanos = System.nanoTime() - (isJob ? leaseDuration.toNanos() : 0);
         }
     }
 
@@ -182,7 +186,7 @@ public final class QueryScopes {
     private synchronized List<QueryScope> listExpiredScopes() {
         return scopes.values().stream()
                 .filter(scope -> scope.taskCancellations.isEmpty()
-                        && System.nanoTime() - scope.renewalNanos > LEASE_DURATION.toNanos())
+                        && System.nanoTime() - scope.renewalNanos > leaseDuration.toNanos())
                 .toList();
     }
 

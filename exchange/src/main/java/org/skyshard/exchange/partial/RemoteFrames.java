@@ -41,7 +41,8 @@ final class RemoteFrames implements FrameStream {
         return frames.getData();
     }
 
-    private @Nullable Frames readMessage() {
+    @Nullable
+    Frames readMessage() {
         // A relay needs time to report the timeout of its own read.
         int timeoutSeconds = transfer.partials().size() > 1 ? 2 * READ_TIMEOUT_SECONDS : READ_TIMEOUT_SECONDS;
         try {

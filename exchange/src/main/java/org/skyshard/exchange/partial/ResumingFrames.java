@@ -23,6 +23,10 @@ final class ResumingFrames implements FrameStream {
     private FrameStream stream;
     private boolean resumed;
     private int partialIndex;
+
+    /** 0 for the holder. Another copy can be used only before the first delivery, since the order of its frames may differ. */
+    private int copyIndex;
+
     private long deliveredBytes;
 
     /** The position of {@link #stream} in the current partial. */
@@ -47,7 +51,7 @@ final class ResumingFrames implements FrameStream {
                 return readUndeliveredFrames();
             } catch (SkyshardException e) {
                 Partial partial = partials.get(partialIndex);
-                boolean triedAllCopies = failureCount > partial.getReplicasCount();
+                boolean triedAllCopies = deliveredBytes > 0 || failureCount > partial.getReplicasCount();
                 if (e.getCode() != ErrorCode.UNAVAILABLE
                         || triedAllCopies && System.nanoTime() - startNanos >= policy.timeoutNanos()) {
                     throw e;
@@ -57,7 +61,7 @@ final class ResumingFrames implements FrameStream {
                     Concurrency.sleepFor(RETRY_DELAY);
                 }
                 policy.cancellationCheck().run();
-                int copyIndex = failureCount % (1 + partial.getReplicasCount());
+                copyIndex = deliveredBytes > 0 ? copyIndex : (copyIndex + 1) % (1 + partial.getReplicasCount());
                 stream = openPartial.apply(copyIndex == 0 ? partial : partial.getReplicas(copyIndex - 1));
                 resumed = true;
                 receivedBytes = 0;
@@ -90,6 +94,7 @@ final class ResumingFrames implements FrameStream {
 
     private void beginPartial(int index) {
         partialIndex = index;
+        copyIndex = 0;
         deliveredBytes = 0;
         receivedBytes = 0;
     }

@@ -2,8 +2,8 @@ package org.skyshard.exchange.task;
 
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.partial.PartialCopier;
 import org.skyshard.exchange.partial.PartialFetcher;
-import org.skyshard.exchange.partial.PartialWriter;
 import org.skyshard.exchange.partial.QueryScope;
 import org.skyshard.exchange.protocol.Maintenance;
 import org.skyshard.exchange.protocol.Partial;
@@ -23,20 +23,12 @@ record MaintenanceRunner(RunningTask task, QueryScope scope, PartialFetcher fetc
                                 task.checkCancelled();
                                 file.verifyFrames();
                             });
-                        case COPY -> copyPartial(partial);
+                        case COPY -> PartialCopier.copyPartial(scope, partial, fetcher, task::checkCancelled);
                         case UNRECOGNIZED ->
                             throw new SkyshardException(
                                     ErrorCode.UNAVAILABLE, "unknown maintenance kind " + maintenance.getKindValue());
                     });
         }
         return results.build();
-    }
-
-    private Partial copyPartial(Partial partial) {
-        try (PartialWriter writer = task.createWriter()) {
-            fetcher.copyPartial(task.getRequest().getQuery().getId(), partial, writer, task::checkCancelled);
-            return writer.seal(partial.toBuilder().clearFileNumbers().clearReplicas(), 0)
-                    .build();
-        }
     }
 }

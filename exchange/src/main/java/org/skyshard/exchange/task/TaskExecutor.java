@@ -68,7 +68,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.unitThreadCount = Math.clamp(runtime.getConfiguration().memoryBytes() >>> 28, 1, coreCount);
         this.interactiveThreads = Executors.newFixedThreadPool(
                 2 * coreCount + 4, ExecutionThreads.createInteractiveFactory("interactive"));
-        this.scopeExpiry = new BackgroundTask("scope-expiry", Duration.ofSeconds(30), scopes::removeExpiredScopes);
+        this.scopeExpiry =
+                new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
         heartbeats.start();
         scopeExpiry.start();
         runtime.getCounters().registerGauge("running_tasks", tasks::size);

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
@@ -70,13 +71,20 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
 
         @Override
         public void run() {
-            while (!finished && call.isReady()) {
-                finished = !frames.hasNext();
-                if (finished) {
-                    call.onCompleted();
-                } else {
-                    call.onNext(frames.next());
+            try {
+                while (!finished && call.isReady()) {
+                    finished = !frames.hasNext();
+                    if (finished) {
+                        call.onCompleted();
+                    } else {
+                        call.onNext(frames.next());
+                    }
                 }
+            } catch (SkyshardException e) {
+                finished = true;
+                RpcErrors.sendResponse(call, () -> {
+                    throw e;
+                });
             }
         }
     }

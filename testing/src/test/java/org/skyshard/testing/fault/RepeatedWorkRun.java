@@ -7,16 +7,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.Concurrency;
@@ -51,6 +54,7 @@ final class RepeatedWorkRun implements AutoCloseable {
     enum Scenario {
         NONE,
         DESTROYED_WORKER,
+        REPLACED_DISK,
         PAUSED_WORKER,
         RESTARTED_WORKER,
         DAMAGED_PARTIALS,
@@ -61,7 +65,7 @@ final class RepeatedWorkRun implements AutoCloseable {
         CLUSTER_RESTART
     }
 
-    /** The percentages are of the last pass of all jobs. {@code victimPercent} is what worker-0 had executed, in both passes, before the fault. */
+    /** The percentages are of the last pass of all jobs. {@code victimPercent} is what the faulty worker had executed, in both passes, before the fault. */
     record Measurement(
             Scenario scenario,
             double repeatedPercent,
@@ -70,7 +74,9 @@ final class RepeatedWorkRun implements AutoCloseable {
             List<Answer> answers,
             Map<String, Long> jobCounters) {
         double getLimitPercent() {
-            return scenario == Scenario.DESTROYED_WORKER || scenario == Scenario.DAMAGED_PARTIALS
+            return scenario == Scenario.DESTROYED_WORKER
+                            || scenario == Scenario.REPLACED_DISK
+                            || scenario == Scenario.DAMAGED_PARTIALS
                     ? victimPercent + 2
                     : 5;
         }
@@ -120,24 +126,31 @@ final class RepeatedWorkRun implements AutoCloseable {
     }
 
     Measurement measureScenario(Scenario scenario) throws IOException {
+        // The pauses recur, so they begin with the pass.
+        return measureFaults(scenario == Scenario.PAUSED_WORKER ? 0.1 : FAULT_POSITION, List.of(scenario));
+    }
+
+    /** Injects the faults one after another, from {@code position} in the last pass. A pause recurs only if it is the last fault. */
+    Measurement measureFaults(double position, List<Scenario> faults) throws IOException {
         long startNanos = System.nanoTime();
         long startCount = countExecutions();
-        long victimStartCount = executionsByWorker.get("worker-0");
+        String victimId = faults.getLast() == Scenario.DAMAGED_PARTIALS ? "worker-1" : "worker-0";
+        long victimStartCount = executionsByWorker.get(victimId);
         long firstPassEnd = startCount + expectedExecutionCount - lastPassExecutionCount;
         List<String> jobIds = new ArrayList<>(submitJobs(TWO_PASS_QUERIES));
         waitUntil(() -> countExecutions() >= firstPassEnd);
         jobIds.addAll(submitJobs(ONE_PASS_QUERIES));
-        // The pauses recur, so they begin with the pass.
-        waitUntil(() -> scenario == Scenario.PAUSED_WORKER
-                || countExecutions() >= firstPassEnd + FAULT_POSITION * lastPassExecutionCount);
-        long victimCount = executionsByWorker.get("worker-0") - victimStartCount;
-        injectFault(scenario, () -> haveEnded(jobIds));
+        waitUntil(() -> countExecutions() >= firstPassEnd + position * lastPassExecutionCount);
+        long victimCount = executionsByWorker.get(victimId) - victimStartCount;
+        for (Scenario fault : faults) {
+            injectFault(fault, () -> fault != faults.getLast() || haveEnded(jobIds));
+        }
         waitUntil(() -> haveEnded(jobIds));
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
         cluster.restartNodes();
         waitUntil(() -> readCounters().findValues("chunk_executions").size() == WORKER_COUNT);
         return new Measurement(
-                scenario,
+                faults.getLast(),
                 100.0 * (countExecutions() - startCount - expectedExecutionCount) / lastPassExecutionCount,
                 100.0 * victimCount / lastPassExecutionCount,
                 seconds,
@@ -150,9 +163,12 @@ final class RepeatedWorkRun implements AutoCloseable {
     private void injectFault(Scenario scenario, BooleanSupplier haveEnded) throws IOException {
         switch (scenario) {
             case NONE -> {}
-            case DESTROYED_WORKER -> {
+            case DESTROYED_WORKER, REPLACED_DISK -> {
                 endCounts(List.of("worker-0"));
                 cluster.wipeNode("worker-0");
+                if (scenario == Scenario.REPLACED_DISK) {
+                    cluster.restartNodes();
+                }
             }
             case PAUSED_WORKER -> {
                 Concurrency.sleepFor(Duration.ofSeconds(5));
@@ -169,7 +185,7 @@ final class RepeatedWorkRun implements AutoCloseable {
             }
             case DAMAGED_PARTIALS ->
                 NodeDisks.flipBits(
-                        cluster.getNode("worker-0").getDataDirectory().resolve("partials"), new Random(1));
+                        cluster.getNode("worker-1").getDataDirectory().resolve("partials"), new Random(1));
             case KILLED_COORDINATOR -> cluster.killNodes("coordinator-0");
             case COORDINATOR_OUTAGE, QUORUM_OUTAGE -> {
                 cluster.killNodes(cluster.listNodeIds(
@@ -193,6 +209,17 @@ final class RepeatedWorkRun implements AutoCloseable {
                 cluster.restartNodes();
             }
         }
+    }
+
+    /** Runs copies of the catalog-wide median at once, and returns their distinct answers. */
+    Set<Answer> runMedians(int jobCount) {
+        List<String> jobIds = submitJobs(Collections.nCopies(jobCount, TWO_PASS_QUERIES.get(1)));
+        waitUntil(() -> haveEnded(jobIds));
+        return jobIds.stream().map(id -> readAnswer(id, false)).collect(Collectors.toSet());
+    }
+
+    ProcessCluster getCluster() {
+        return cluster;
     }
 
     private List<String> submitJobs(List<String> queries) {
@@ -226,7 +253,7 @@ final class RepeatedWorkRun implements AutoCloseable {
         return sums;
     }
 
-    private JsonNode readCounters() throws IOException {
+    JsonNode readCounters() throws IOException {
         return RunRecord.JSON.readTree(clients.getLast().getText("/admin/counters"));
     }
 
