@@ -25,6 +25,7 @@ MEASUREMENTS: dict[str, Callable[[Session], None]] = {
     "unshared": disk_bound.measure_unshared_scans,
     "skew": skew.measure_skew,
     "load": loading.measure_load,
+    "load-growth": loading.measure_growth,
 }
 
 

@@ -2,26 +2,30 @@ package org.skyshard.ingest;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.Future;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;
 import org.skyshard.ingest.proto.IngestGrpc;
+import org.skyshard.ingest.proto.ListRequest;
+import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.PhaseContext;
-import org.skyshard.ingest.proto.PhaseKey;
+import org.skyshard.ingest.proto.Retention;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
@@ -32,48 +36,62 @@ import org.skyshard.ingest.unit.UnitRunner;
 
 /** A worker's part in loading and generating releases. */
 public final class IngestService extends IngestGrpc.IngestImplBase implements AutoCloseable {
-    private static final Duration CONTEXT_LIFETIME = Duration.ofMinutes(10);
-    private static final int MAXIMUM_CONTEXT_COUNT = 16;
+    private static final int MAXIMUM_CONTEXTS_PER_RELEASE = 4;
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
+
     /** The share of the heap in which all running units together sort. */
     private static final double SORT_MEMORY_FRACTION = 0.3;
+
     /** The heap for one running unit, which holds a Parquet row group of 48 MB and its growth beside its sort. */
     private static final long MINIMUM_UNIT_BYTES = 192 << 20;
 
     private final NodeRuntime runtime;
     private final UnitStore store;
     private final UnitRunner runner;
-    /** Platform threads, so that units never occupy the carriers of the virtual threads that serve lookups. */
-    private final ThreadPoolExecutor executor;
+    private final RunningUnits units;
+    private final UnitRetention retention;
+    private final BackgroundTask sweeper;
 
-    private final Cache<String, LoadPhase> phases = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAXIMUM_CONTEXT_COUNT)
-            .expireAfterAccess(CONTEXT_LIFETIME)
-            .build();
+    /** Serves the requests that read the disk, so that they never wait behind a unit. */
+    private final ExecutorService diskExecutor;
+
+    /** By release, then by ID. A context has no timeout, because one unit may run for hours. */
+    private final Map<String, Cache<String, LoadPhase>> phases = new ConcurrentHashMap<>();
+
+    /** By release. */
+    private final Map<String, Set<String>> liveWorkerIds = new ConcurrentHashMap<>();
 
     public IngestService(NodeRuntime runtime) {
         this.runtime = runtime;
+        long memoryBytes = runtime.getConfiguration().memoryBytes();
         int threadCount = Math.clamp(
-                runtime.getConfiguration().memoryBytes() / MINIMUM_UNIT_BYTES,
-                1,
-                runtime.getConfiguration().coreCount());
-        store = new UnitStore(runtime.getFileStore());
-        runner = new UnitRunner(runtime, store, (long)
-                (SORT_MEMORY_FRACTION * runtime.getConfiguration().memoryBytes() / threadCount));
-        executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                ExecutionThreads.createBulkFactory("ingest"));
-        executor.allowCoreThreadTimeOut(true);
+                memoryBytes / MINIMUM_UNIT_BYTES, 1, runtime.getConfiguration().coreCount());
+        store = new UnitStore(runtime.getFileStore(), runtime.getCounters());
+        runner = new UnitRunner(runtime, store, (long) (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
+        units = new RunningUnits(runner, createExecutor("ingest", threadCount));
+        diskExecutor = createExecutor("ingest-disk", threadCount + 4);
+        retention = new UnitRetention(runtime.getFileStore(), release -> {
+            phases.remove(release);
+            liveWorkerIds.remove(release);
+            units.cancelRelease(release);
+        });
+        sweeper = new BackgroundTask("ingest-sweeper", SWEEP_INTERVAL, retention::deleteExpiredUnits);
+        sweeper.start();
     }
 
     @Override
     public void openPhase(PhaseContext context, StreamObserver<Acknowledgment> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            phases.put(context.getId(), new LoadPhase(context, new ShuffleReader(runtime, store, context)));
+            String release = context.getKey().getRelease();
+            retention.registerLoad(release, context.getDirectory());
+            ShuffleReader input = new ShuffleReader(runtime, store, context, worker -> isLive(release, worker));
+            phases.computeIfAbsent(
+                            release,
+                            _ -> CacheBuilder.newBuilder()
+                                    .concurrencyLevel(1)
+                                    .maximumSize(MAXIMUM_CONTEXTS_PER_RELEASE)
+                                    .build())
+                    .put(context.getId(), new LoadPhase(context, input));
             return Acknowledgment.getDefaultInstance();
         });
     }
@@ -81,40 +99,79 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     @Override
     public void runUnit(UnitRequest request, StreamObserver<UnitResult> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            LoadPhase phase = phases.getIfPresent(request.getContextId());
-            if (phase == null) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "the worker has lost the context " + request.getContextId());
-            }
-            Future<UnitResult> unit = executor.submit(Context.current().wrap(() -> runner.runUnit(phase, request)));
-            Context.current().addListener(_ -> unit.cancel(true), Runnable::run);
-            UnitResult result;
-            try {
-                result = unit.get();
-            } catch (CancellationException e) {
-                throw new SkyshardException(ErrorCode.UNAVAILABLE, "the unit was cancelled", e);
-            }
+            LoadPhase phase = phases.values().stream()
+                    .map(contexts -> contexts.getIfPresent(request.getContextId()))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElseThrow(() -> new SkyshardException(
+                            ErrorCode.UNAVAILABLE, "the worker has lost the context " + request.getContextId()));
+            UnitResult stored = diskExecutor
+                    .submit(() -> runner.findResult(phase.getContext(), request))
+                    .get();
+            UnitResult result = stored == null ? units.runUnit(phase, request) : stored;
             runner.replicateFiles(phase.getContext(), request, result);
             return result;
         });
     }
 
     @Override
-    public void listUnits(PhaseKey key, StreamObserver<UnitSet> observer) {
+    public void listUnits(ListRequest request, StreamObserver<UnitSet> observer) {
+        liveWorkerIds.put(request.getKey().getRelease(), Set.copyOf(request.getWorkerIdsList()));
         RpcErrors.sendResponse(
                 observer,
                 () -> UnitSet.newBuilder()
-                        .setUnits(UnitSets.encode(store.listUnits(key)))
+                        .addAllFingerprints(units.listUnits(request.getKey()))
+                        .addAllFingerprints(store.listUnits(request.getKey()))
+                        .build());
+    }
+
+    @Override
+    public void discardUnits(UnitSet request, StreamObserver<Acknowledgment> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            for (long fingerprint : request.getFingerprintsList()) {
+                units.cancelUnit(request.getKey(), fingerprint);
+                store.deleteUnit(request.getKey(), fingerprint);
+            }
+            return Acknowledgment.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void retainUnits(Retention request, StreamObserver<Retention> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> request.toBuilder()
+                        .setRetained(retention.setRetained(request.getRelease(), request.getRetained()))
                         .build());
     }
 
     @Override
     public void fetchBlocks(FetchRequest request, StreamObserver<FetchResponse> observer) {
-        RpcErrors.sendResponse(observer, () -> store.fetchBlocks(request));
+        diskExecutor.execute(() -> RpcErrors.sendResponse(observer, () -> store.fetchBlocks(request)));
     }
 
     @Override
     public void close() {
-        executor.shutdownNow().forEach(unit -> ((Future<?>) unit).cancel(true));
+        sweeper.close();
+        units.close();
+        diskExecutor.shutdown();
+    }
+
+    private boolean isLive(String release, Peer worker) {
+        Set<String> ids = liveWorkerIds.get(release);
+        return ids == null || ids.contains(worker.getId());
+    }
+
+    /** Platform threads, so that a load never occupies the carriers of the virtual threads that serve lookups. */
+    private static ExecutorService createExecutor(String name, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                ExecutionThreads.createBulkFactory(name));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

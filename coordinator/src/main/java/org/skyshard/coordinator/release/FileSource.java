@@ -1,10 +1,12 @@
 package org.skyshard.coordinator.release;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import com.google.common.hash.Hasher;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.skyshard.common.schema.TableKind;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.partition.ByteDistribution;
@@ -25,16 +27,20 @@ final class FileSource implements LoadSource {
 
     private final LoadManifest manifest;
     private final LoadOptions options;
-    private final List<InputSplit> files = new ArrayList<>();
+    private final List<InputSplit> files;
 
     FileSource(LoadManifest manifest, LoadOptions options) {
+        this(manifest, options, InputSplits::describeFile);
+    }
+
+    FileSource(LoadManifest manifest, LoadOptions options, BiFunction<Integer, TableFile, InputSplit> describeFile) {
         this.manifest = manifest;
         this.options = options;
-        for (int table = 0; table < manifest.tables().size(); table++) {
-            for (TableFile file : manifest.tables().get(table).files()) {
-                files.add(InputSplits.describeFile(table, file));
-            }
-        }
+        files = new ArrayList<>();
+        IntStream.range(0, manifest.tables().size())
+                .forEach(table -> files.addAll(manifest.tables().get(table).files().parallelStream()
+                        .map(file -> describeFile.apply(table, file))
+                        .toList()));
     }
 
     @Override
@@ -48,72 +54,78 @@ final class FileSource implements LoadSource {
     }
 
     @Override
-    public String describeInputs() {
-        return manifest.toString() + files;
+    public void hashInputs(Hasher hasher) {
+        hasher.putString(manifest + "[", StandardCharsets.UTF_8);
+        for (int file = 0; file < files.size(); file++) {
+            hasher.putString(files.get(file) + (file + 1 < files.size() ? ", " : "]"), StandardCharsets.UTF_8);
+        }
     }
 
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
-        UnitResult[] inspections = new UnitResult[files.size()];
-        PhaseContext.Builder partitionColumns = PhaseContext.newBuilder();
-        manifest.tables()
-                .forEach(table -> partitionColumns
-                        .addTablesBuilder()
-                        .setSchema(InputSplits.toEntry(HivePartitions.findColumns(table.files()))));
-        runner.runPhase(
-                Phase.INSPECT,
-                partitionColumns.build(),
-                createUnits(files),
-                (file, result) -> inspections[file] = result);
-        InputPlan input = new InputPlan(manifest, files, List.of(inspections), settings);
-        long chunkBytes = options.getChunkBytes(input.estimatePartitionedBytes(), settings);
+        InputPlan input = new InputPlan(manifest, inspectFiles(runner, settings), settings);
+        long chunkBytes = options.getChunkBytes(input.estimatePartitionedBytes(), input.getSchemas(), settings);
         PhaseContext context = PhaseContext.newBuilder()
                 .addAllTables(input.getTables())
                 .setOverlapDegrees(manifest.overlapDegrees())
                 .setIdPartitionCount(input.getIdPartitionCount())
                 .setSampleBytes((double) chunkBytes / SAMPLES_PER_CHUNK)
+                .setBufferBytes(settings.getSegmentBytes())
                 .build();
 
-        LongArrayList samples = new LongArrayList();
-        BiConsumer<Integer, UnitResult> collectSamples = (_, result) -> {
+        // The concatenated samples, and the sums of the other fields.
+        UnitResult.Builder keys = UnitResult.newBuilder();
+        BiConsumer<Integer, UnitResult> mergeKeys = (_, result) -> {
             if (result.hasDuplicate()) {
                 throw input.createDuplicateError(result.getDuplicate());
             }
-            samples.addAll(result.getPositionSamplesList());
+            keys.addAllPositionSamples(result.getPositionSamplesList())
+                    .setPositionDigest(keys.getPositionDigest() + result.getPositionDigest())
+                    .setAttachedRowCount(keys.getAttachedRowCount() + result.getAttachedRowCount());
         };
-        List<UnitRequest> splitUnits = createUnits(input.findSplits(kind -> kind != TableKind.REPLICATED));
-        context = runner.runPhase(Phase.READ_KEYS, context, splitUnits, collectSamples);
-        context = runner.runPhase(
-                Phase.RESOLVE_KEYS, context, createPartitionUnits(input.getIdPartitionCount()), collectSamples);
+        context = runner.runPhase(Phase.READ_KEYS, context, input.getUnits(), mergeKeys);
+        context = runner.runPhase(Phase.CHECK_IDS, context, input.createIdUnits(), mergeKeys);
 
-        ByteDistribution distribution = ByteDistribution.fromSamples(samples.toLongArray(), context.getSampleBytes());
+        ByteDistribution distribution = ByteDistribution.fromSamples(
+                IntStream.range(0, keys.getPositionSamplesCount())
+                        .mapToLong(keys::getPositionSamples)
+                        .toArray(),
+                context.getSampleBytes());
         ChunkMap chunks = options.createChunkMap(distribution, chunkBytes, manifest.overlapDegrees());
-        context = runner.runPhase(
-                Phase.ROUTE_ROWS,
-                context.toBuilder().addAllChunkStarts(chunks.getStarts()).build(),
-                splitUnits,
-                (_, _) -> {});
-        return new WritePlan(context, chunks, distribution, input.findSplits(kind -> kind == TableKind.REPLICATED));
+        context = context.toBuilder().addAllChunkStarts(chunks.getStarts()).build();
+        context = runner.runPhase(Phase.ASSIGN_CHUNKS, context, input.createIdUnits(), (_, _) -> {});
+        // Other files affect a unit's routes only through the parents' positions, so it survives their correction.
+        context = context.toBuilder().setInputDigest(keys.getPositionDigest()).build();
+        context = runner.runPhase(Phase.ROUTE_ROWS, context, input.getUnits(), (_, _) -> {});
+        return new WritePlan(
+                context,
+                chunks,
+                distribution,
+                input.getReplicatedSplits(),
+                input.getRowCounts(),
+                keys.getAttachedRowCount());
     }
 
-    private List<UnitRequest> createPartitionUnits(int partitionCount) {
+    /** In the context of this phase, a table has only its partition columns. */
+    private List<InspectedTable> inspectFiles(PhaseRunner runner, LoadSettings settings) {
+        long unitBytes = InputPlan.getUnitBytes(
+                (double) files.stream().mapToLong(InputSplit::getFileSize).sum(), settings);
+        PhaseContext.Builder context = PhaseContext.newBuilder();
+        List<InspectedTable> tables = new ArrayList<>();
         List<UnitRequest> units = new ArrayList<>();
-        for (int table = 0; table < manifest.tables().size(); table++) {
-            for (int partition = 0;
-                    partition < partitionCount && manifest.tables().get(table).kind() == TableKind.PARTITIONED;
-                    partition++) {
-                units.add(UnitRequest.newBuilder()
-                        .setTable(table)
-                        .setPartition(partition)
-                        .build());
-            }
+        int firstFile = 0;
+        for (LoadManifest.Table table : manifest.tables()) {
+            context.addTablesBuilder().setSchema(InputSplits.toEntry(HivePartitions.findColumns(table.files())));
+            tables.add(new InspectedTable(
+                    files.subList(firstFile, firstFile + table.files().size()), unitBytes));
+            units.addAll(tables.getLast().getUnits());
+            firstFile += table.files().size();
         }
-        return units;
-    }
-
-    private static List<UnitRequest> createUnits(List<InputSplit> splits) {
-        return splits.stream()
-                .map(split -> UnitRequest.newBuilder().addSplits(split).build())
-                .toList();
+        runner.runPhase(
+                Phase.INSPECT,
+                context.build(),
+                units,
+                (unit, result) -> tables.get(units.get(unit).getTable()).addResult(unit, units.get(unit), result));
+        return tables;
     }
 }

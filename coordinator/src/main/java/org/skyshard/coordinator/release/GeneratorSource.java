@@ -1,6 +1,10 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.hash.Hasher;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.generator.CatalogGenerator;
@@ -37,25 +41,27 @@ final class GeneratorSource implements LoadSource {
     }
 
     @Override
-    public String describeInputs() {
-        return generatorOptions.toString();
+    public void hashInputs(Hasher hasher) {
+        hasher.putString(generatorOptions.toString(), StandardCharsets.UTF_8);
     }
 
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
-        long chunkBytes = options.getChunkBytes(generator.estimateBytes(0, ChunkMap.INDEX_COUNT), settings);
+        long chunkBytes = options.getChunkBytes(
+                generator.estimateBytes(0, ChunkMap.INDEX_COUNT), generator.getTables(), settings);
         ChunkMap chunks = options.createChunkMap(generator::estimateBytes, chunkBytes, HollisSchema.OVERLAP_DEGREES);
         PhaseContext.Builder context = PhaseContext.newBuilder()
                 .setGenerator(generatorOptions)
                 .setOverlapDegrees(HollisSchema.OVERLAP_DEGREES)
                 .addAllChunkStarts(chunks.getStarts());
+        Map<String, Long> rowCounts = new HashMap<>();
         for (TableSchema table : generator.getTables()) {
             TablePlan.Builder plan = context.addTablesBuilder().setSchema(TableEntries.toEntry(table));
             if (table.kind() == TableKind.PARTITIONED) {
-                plan.getSchemaBuilder().setRowCount(generatorOptions.getObjectCount());
+                rowCounts.put(table.name(), generatorOptions.getObjectCount());
                 plan.setIndexShardCount(LoadSource.getIndexShardCount(generatorOptions.getObjectCount(), settings));
             }
         }
-        return new WritePlan(context.build(), chunks, generator::estimateBytes, List.of());
+        return new WritePlan(context.build(), chunks, generator::estimateBytes, List.of(), rowCounts, null);
     }
 }

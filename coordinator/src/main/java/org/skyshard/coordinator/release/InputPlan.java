@@ -1,10 +1,12 @@
 package org.skyshard.coordinator.release;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -16,131 +18,174 @@ import org.skyshard.ingest.proto.DuplicateId;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.TablePlan;
-import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.reader.ColumnTypes;
 import org.skyshard.storage.TableEntries;
 
-/** The schemas, splits and sizes of a load, derived from the inspection of its files. */
+/**
+ * The schemas, units and sizes of a load, derived from the inspection of its files. The number of units depends on the
+ * cores and not on the data, so the number of blocks that a chunk collects is bounded.
+ */
 final class InputPlan {
-    private static final int MINIMUM_SEGMENT_ROW_COUNT = 256;
-    private static final int MAXIMUM_SEGMENT_ROW_COUNT = 1 << 20;
-    /** The heap that resolving takes for each ID, with hash table slack. */
-    private static final int BYTES_PER_ID = 100;
+    private static final int UNITS_PER_CORE = 3;
+
+    /** A unit is at least this fraction of a segment. */
+    private static final int MAXIMUM_UNITS_PER_SEGMENT = 8;
+
+    /** Near the middle of a split, but not where equal splits would put it exactly on a boundary. */
+    private static final double SPLIT_POINT = 0.4871;
+
+    /** The IDs of a partition then take about twice the memory of a segment. */
+    private static final int SEGMENT_BYTES_PER_ID = 32;
 
     private static final int MINIMUM_IDS_PER_PARTITION = 50_000;
+
     /** A text file is about this many times the size of its stored values. */
     private static final int TEXT_EXPANSION = 3;
 
     private final LoadSettings settings;
     private final List<TableSchema> schemas;
+    private final List<InspectedTable> inputs;
     private final List<TablePlan> tables = new ArrayList<>();
-    private final List<InputSplit> splits = new ArrayList<>();
+    private final List<UnitRequest> units = new ArrayList<>();
 
-    /** {@code inspections} has one element for each of {@code files}. */
-    InputPlan(LoadManifest manifest, List<InputSplit> files, List<UnitResult> inspections, LoadSettings settings) {
+    InputPlan(LoadManifest manifest, List<InspectedTable> inputs, LoadSettings settings) {
         this.settings = settings;
-        List<List<UnitResult>> tableInspections = Stream.<List<UnitResult>>generate(ArrayList::new)
-                .limit(manifest.tables().size())
-                .toList();
-        long[] fileBytes = new long[manifest.tables().size()];
-        for (int file = 0; file < files.size(); file++) {
-            tableInspections.get(files.get(file).getTable()).add(inspections.get(file));
-            fileBytes[files.get(file).getTable()] += files.get(file).getFileSize();
-        }
+        this.inputs = inputs;
         schemas = SchemaResolver.resolveSchemas(
-                manifest,
-                tableInspections.stream()
-                        .map(results -> Lists.transform(results, InputSplits::toLayout))
-                        .toList());
-        int segmentCount = 0;
+                manifest, inputs.stream().map(InspectedTable::getLayouts).toList());
+        long unitBytes = getUnitBytes(estimatePartitionedBytes(), settings);
         for (int table = 0; table < schemas.size(); table++) {
-            List<InputSplit> tableSplits = tableInspections.get(table).stream()
-                    .flatMap(result -> result.getSplitsList().stream())
-                    .filter(split -> split.getRowCount() > 0)
-                    .toList();
-            TablePlan plan = planTable(
-                    schemas.get(table),
-                    tableSplits.stream().mapToLong(InputSplit::getRowCount).sum(),
-                    fileBytes[table]);
-            tables.add(plan);
-            for (InputSplit split : tableSplits) {
-                splits.add(split.toBuilder().setFirstSegment(segmentCount).build());
-                segmentCount =
-                        Math.toIntExact(segmentCount + Math.ceilDiv(split.getRowCount(), plan.getSegmentRowCount()));
+            TableKind kind = schemas.get(table).kind();
+            long rowBytes = estimateRowBytes(table);
+            TablePlan.Builder plan = TablePlan.newBuilder()
+                    .setSchema(TableEntries.toEntry(schemas.get(table)))
+                    .setRowBytes(rowBytes)
+                    .setFirstUnit(units.size());
+            if (kind != TableKind.REPLICATED) {
+                units.addAll(
+                        groupSplits(inputs.get(table).getSplits(), split -> split.getRowCount() * rowBytes, unitBytes));
             }
+            if (kind == TableKind.PARTITIONED) {
+                plan.setIndexShardCount(
+                        LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings));
+            }
+            tables.add(plan.setEndUnit(units.size()).build());
         }
+    }
+
+    static long getUnitBytes(double totalBytes, LoadSettings settings) {
+        return Math.max(Math.ceilDiv(settings.getSegmentBytes(), MAXIMUM_UNITS_PER_SEGMENT), (long)
+                (totalBytes / (UNITS_PER_CORE * settings.getCoreCount())));
+    }
+
+    /**
+     * Cuts one table's splits into runs of about {@code unitBytes}. A split belongs to the run that holds its midpoint, so
+     * the correction of a few rows hardly ever moves a boundary.
+     */
+    static List<UnitRequest> groupSplits(List<InputSplit> splits, ToLongFunction<InputSplit> getBytes, long unitBytes) {
+        double totalBytes = splits.stream().mapToLong(getBytes).sum() + 1.0;
+        long unitCount = Math.max(1, Math.round(totalBytes / unitBytes));
+        Map<Long, UnitRequest.Builder> groups = new LinkedHashMap<>();
+        long offset = 0;
+        for (InputSplit split : splits) {
+            long bytes = getBytes.applyAsLong(split);
+            groups.computeIfAbsent(
+                            (long) ((offset + SPLIT_POINT * bytes) / totalBytes * unitCount),
+                            _ -> UnitRequest.newBuilder().setTable(split.getTable()))
+                    .addSplits(split);
+            offset += bytes;
+        }
+        return groups.values().stream().map(UnitRequest.Builder::build).toList();
+    }
+
+    List<TableSchema> getSchemas() {
+        return schemas;
     }
 
     List<TablePlan> getTables() {
         return tables;
     }
 
-    List<InputSplit> findSplits(Predicate<TableKind> kindFilter) {
-        return splits.stream()
-                .filter(split -> kindFilter.test(schemas.get(split.getTable()).kind()))
+    /** Returns the units of READ_KEYS and ROUTE_ROWS. */
+    List<UnitRequest> getUnits() {
+        return units;
+    }
+
+    List<InputSplit> getReplicatedSplits() {
+        return findTables(TableKind.REPLICATED)
+                .boxed()
+                .flatMap(table -> inputs.get(table).getSplits().stream())
                 .toList();
     }
 
+    Map<String, Long> getRowCounts() {
+        return IntStream.range(0, schemas.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        table -> schemas.get(table).name(),
+                        table -> inputs.get(table).getRowCount()));
+    }
+
     double estimatePartitionedBytes() {
-        return findSplits(kind -> kind != TableKind.REPLICATED).stream()
-                .mapToDouble(split ->
-                        split.getRowCount() * tables.get(split.getTable()).getRowBytes())
+        return IntStream.concat(findTables(TableKind.PARTITIONED), findTables(TableKind.CHILD))
+                .mapToDouble(table -> (double) inputs.get(table).getRowCount() * estimateRowBytes(table))
                 .sum();
     }
 
-    /** A partition's IDs take about as much memory as a segment, or 4 times that if every child has its own parent. */
+    /** Parents must fit in memory. Children add partitions, for parallelism and unknown parents, up to two for each core. */
     int getIdPartitionCount() {
-        long idCount = findSplits(kind -> kind != TableKind.REPLICATED).stream()
-                .mapToLong(split -> schemas.get(split.getTable()).kind() == TableKind.CHILD
-                        ? split.getRowCount() / 4
-                        : split.getRowCount())
-                .sum();
-        long parallelCount = Math.min(settings.getCoreCount(), idCount / MINIMUM_IDS_PER_PARTITION);
-        return Math.toIntExact(Math.max(parallelCount, 1 + idCount * BYTES_PER_ID / settings.getSegmentBytes()));
+        long parentCount = countRows(TableKind.PARTITIONED);
+        long parallelCount = Math.min(
+                2L * settings.getCoreCount(),
+                (parentCount + countRows(TableKind.CHILD) / 4) / MINIMUM_IDS_PER_PARTITION);
+        return Math.toIntExact(
+                Math.max(parallelCount, 1 + parentCount * SEGMENT_BYTES_PER_ID / settings.getSegmentBytes()));
+    }
+
+    /** Returns the units of CHECK_IDS and ASSIGN_CHUNKS. */
+    List<UnitRequest> createIdUnits() {
+        return findTables(TableKind.PARTITIONED)
+                .boxed()
+                .flatMap(table -> IntStream.range(0, getIdPartitionCount())
+                        .mapToObj(partition -> UnitRequest.newBuilder()
+                                .setTable(table)
+                                .setPartition(partition)
+                                .build()))
+                .toList();
     }
 
     SkyshardException createDuplicateError(DuplicateId duplicate) {
-        InputSplit first = findSplit(duplicate.getFirstSource());
-        InputSplit second = findSplit(duplicate.getSecondSource());
+        InputSplit first = InputSplits.findSource(units, duplicate.getFirstSource());
+        InputSplit second = InputSplits.findSource(units, duplicate.getSecondSource());
         TableSchema table = schemas.get(second.getTable());
         return InputSplits.getFile(second)
                 .createError(
-                        getFileRow(second, duplicate.getSecondSource()),
+                        second.getFirstRow(),
                         table.columns().get(table.idColumn()).name(),
                         "duplicate ID " + duplicate.getId() + ", which is also in " + first.getName() + ", row "
-                                + (getFileRow(first, duplicate.getFirstSource()) + 1));
+                                + (first.getFirstRow() + 1));
     }
 
-    private InputSplit findSplit(long source) {
-        return splits.reversed().stream()
-                .filter(split -> split.getFirstSegment() <= source >>> Integer.SIZE)
-                .findFirst()
-                .orElseThrow();
+    private IntStream findTables(TableKind kind) {
+        return IntStream.range(0, schemas.size())
+                .filter(table -> schemas.get(table).kind() == kind);
     }
 
-    private long getFileRow(InputSplit split, long source) {
-        return split.getFirstRow()
-                + ((source >>> Integer.SIZE) - split.getFirstSegment())
-                        * tables.get(split.getTable()).getSegmentRowCount()
-                + (int) source;
+    private long countRows(TableKind kind) {
+        return findTables(kind)
+                .mapToLong(table -> inputs.get(table).getRowCount())
+                .sum();
     }
 
     /** The lengths of strings are not known yet, so a table that has any is also judged by the size of its files. */
-    private TablePlan planTable(TableSchema schema, long rowCount, long fileBytes) {
-        int fixedBytes = schema.columns().stream()
-                .mapToInt(column -> getValueBytes(column.type()))
-                .sum();
-        boolean hasStrings = schema.columns().stream().anyMatch(column -> column.type() == DataType.VARCHAR);
-        double fileRowBytes = hasStrings ? (double) fileBytes / Math.max(MINIMUM_SEGMENT_ROW_COUNT, rowCount) : 0;
-        return TablePlan.newBuilder()
-                .setSchema(TableEntries.toEntry(schema).toBuilder().setRowCount(rowCount))
-                .setRowBytes(Math.max(fixedBytes, fileRowBytes / TEXT_EXPANSION))
-                .setSegmentRowCount(Math.clamp(
-                        (long) (settings.getSegmentBytes() / Math.max(fixedBytes, fileRowBytes)),
-                        MINIMUM_SEGMENT_ROW_COUNT,
-                        MAXIMUM_SEGMENT_ROW_COUNT))
-                .setIndexShardCount(
-                        schema.kind() == TableKind.PARTITIONED ? LoadSource.getIndexShardCount(rowCount, settings) : 0)
-                .build();
+    private long estimateRowBytes(int table) {
+        List<DataType> types = ColumnTypes.getTypes(schemas.get(table).columns());
+        InspectedTable input = inputs.get(table);
+        long textBytes = types.contains(DataType.VARCHAR)
+                ? input.getFileBytes() / Math.max(256, input.getRowCount()) / TEXT_EXPANSION
+                : 0;
+        return Math.max(types.stream().mapToInt(InputPlan::getValueBytes).sum(), textBytes);
     }
 
     private static int getValueBytes(DataType type) {

@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.util.UUID;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.LoadRecord;
@@ -23,8 +26,10 @@ import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.proto.Retention;
 import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.storage.ReleaseManifest;
 import org.slf4j.Logger;
@@ -32,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One load, from the reservation of its name until the release is staged. It repeats attempts while they make progress.
- * Invalid input drops the release; any other failure leaves it LOADING, and the same request resumes it on any
+ * Invalid input drops the release, but the workers retain its units for a corrected load; any other failure leaves it LOADING, and the same request resumes it on any
  * coordinator. After a crash, a {@link LoadSupervisor} does that.
  */
 final class LoadJob {
@@ -65,11 +70,11 @@ final class LoadJob {
         this.source = source;
         catalog = runtime.getReleaseCatalog();
         name = source.getRelease();
-        fingerprint = Hashing.sha256()
-                .hashString(
-                        FORMAT_VERSION + " " + source.getOptions() + source.describeInputs(), StandardCharsets.UTF_8)
-                .toString()
-                .substring(0, 16);
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putString(FORMAT_VERSION + " " + source.getOptions(), StandardCharsets.UTF_8);
+        source.hashInputs(hasher);
+        fingerprint = hasher.hash().toString().substring(0, 16);
         progress = new LoadProgress(name);
     }
 
@@ -117,7 +122,7 @@ final class LoadJob {
     void runLoad(LoadRecord record) {
         try {
             runAttempts(record.directory(), parseSettings(record));
-            runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getStagingPrefix(record.directory()));
+            runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getUnitsPrefix(name));
             progress.reportSuccess();
         } catch (InterruptedException | RuntimeException | Error e) {
             SkyshardException failure = SkyshardException.classify(e);
@@ -141,8 +146,13 @@ final class LoadJob {
         long bestUnitCount = 0;
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
-            PhaseRunner runner =
-                    new PhaseRunner(runtime, directory, progress, this::checkStillLoading, verifyChecksums);
+            PhaseRunner runner = new PhaseRunner(
+                    worker -> Peers.createStub(runtime, worker),
+                    runtime.getMembership()::getWorkers,
+                    directory,
+                    progress,
+                    this::checkStillLoading,
+                    verifyChecksums);
             try {
                 runAttempt(directory, settings, runner);
                 return;
@@ -188,13 +198,13 @@ final class LoadJob {
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
         checkStillLoading();
-        runner.selectWorkers();
+        runner.selectWorkers(catalog.getPlacementWorkers());
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
-        verifyChecksums = true;
+
         long startNanos = System.nanoTime();
         catalog.stageRelease(manifest, writer.getPlacement());
         LOG.info(
@@ -263,11 +273,34 @@ final class LoadJob {
             if (catalog.findLoad(name)
                     .filter(load -> load.directory().equals(record.directory()))
                     .isPresent()) {
+                retainUnits(runtime, name, true);
                 catalog.dropRelease(name, DROP_TIMEOUT);
             }
         } catch (SkyshardException e) {
             LOG.warn("cannot drop the failed release {}: {}", name, e.getMessage());
         }
+    }
+
+    /**
+     * Sets whether the workers keep the units of a dropped release, and returns whether any did so before. A worker that
+     * does not answer costs only repeated work, or disk space until its units expire.
+     */
+    static boolean retainUnits(NodeRuntime runtime, String release, boolean isRetained) {
+        Retention request = Retention.newBuilder()
+                .setRelease(release)
+                .setRetained(isRetained)
+                .build();
+        return Concurrency.mapInParallel(runtime.getMembership().getWorkers(), worker -> {
+                    try {
+                        return Peers.createStub(runtime, worker)
+                                .withDeadlineAfter(DROP_TIMEOUT)
+                                .retainUnits(request)
+                                .getRetained();
+                    } catch (StatusRuntimeException _) {
+                        return false;
+                    }
+                })
+                .contains(true);
     }
 
     private @Nullable ReleaseStatus findStatus() {
@@ -283,7 +316,7 @@ final class LoadJob {
         }
     }
 
-    /** The directory's name records the inputs and the version of the load's temporary formats. */
+    /** The directory's name records the inputs and the options. */
     private String getDirectoryPrefix() {
         return "releases/" + fingerprint + "-";
     }

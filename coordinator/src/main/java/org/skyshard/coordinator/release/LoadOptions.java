@@ -1,9 +1,12 @@
 package org.skyshard.coordinator.release;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.partition.ChunkPlanner;
@@ -46,9 +49,16 @@ public record LoadOptions(
         }
     }
 
-    long getChunkBytes(double totalBytes, LoadSettings settings) {
-        long chunkBytes =
-                chunkSize != null ? chunkSize : ChunkPlanner.getDefaultChunkBytes(totalBytes, settings.getCoreCount());
+    long getChunkBytes(double totalBytes, List<TableSchema> tables, LoadSettings settings) {
+        int columnCount = tables.stream()
+                .filter(table -> table.kind() != TableKind.REPLICATED)
+                .mapToInt(table -> table.columns().size())
+                .max()
+                .orElse(0);
+        long chunkBytes = chunkSize != null
+                ? chunkSize
+                : ChunkPlanner.getDefaultChunkBytes(
+                        totalBytes, columnCount, settings.getWorkersCount(), settings.getCoreCount());
         ChunkPlanner.checkChunkBytes(totalBytes, chunkBytes);
         return chunkBytes;
     }
@@ -56,6 +66,8 @@ public record LoadOptions(
     ChunkMap createChunkMap(ByteDistribution distribution, long chunkBytes, double overlapDegrees) {
         return gridOrder != null
                 ? ChunkPlanner.createGrid(gridOrder)
-                : ChunkPlanner.createAdaptiveMap(distribution, chunkBytes, overlapDegrees);
+                : chunkSize != null
+                        ? ChunkPlanner.createAdaptiveMap(distribution, chunkBytes, overlapDegrees)
+                        : ChunkPlanner.createDefaultMap(distribution, chunkBytes, overlapDegrees);
     }
 }

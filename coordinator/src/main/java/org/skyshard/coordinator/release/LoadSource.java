@@ -1,6 +1,9 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.hash.Hasher;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.InputSplit;
@@ -14,16 +17,23 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
      *
      * @param context the tables, chunk map and input of the phase WRITE_CHUNKS
      * @param replicatedSplits the input of the replicated tables
+     * @param rowCounts by name, for the tables whose size is known
+     * @param attachedRowCount the child rows whose parent exists, if they have been counted
      */
     record WritePlan(
-            PhaseContext context, ChunkMap chunks, ByteDistribution distribution, List<InputSplit> replicatedSplits) {}
+            PhaseContext context,
+            ChunkMap chunks,
+            ByteDistribution distribution,
+            List<InputSplit> replicatedSplits,
+            Map<String, Long> rowCounts,
+            @Nullable Long attachedRowCount) {}
 
     String getRelease();
 
     LoadOptions getOptions();
 
-    /** Returns text that differs whenever the rows may differ. */
-    String describeInputs();
+    /** Adds bytes that differ whenever the rows may differ. Stored loads resume only while these bytes stay the same. */
+    void hashInputs(Hasher hasher);
 
     /** Runs the phases before WRITE_CHUNKS. Equal settings give an equal chunk map. */
     WritePlan prepareRows(PhaseRunner runner, LoadSettings settings);

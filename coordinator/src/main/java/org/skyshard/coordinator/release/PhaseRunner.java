@@ -1,7 +1,13 @@
 package org.skyshard.coordinator.release;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,18 +25,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.ChunkLedger;
-import org.skyshard.exchange.UnitSets;
 import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.Acknowledgment;
+import org.skyshard.ingest.proto.IngestGrpc;
+import org.skyshard.ingest.proto.ListRequest;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.PhaseKey;
@@ -42,19 +49,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the phases of one attempt of a load on a fixed set of workers. Any failure ends the attempt; the next one reuses
- * every unit that a reachable worker has finished. For one thread.
+ * every unit that a reachable worker has finished or is still running. For one thread.
  */
 final class PhaseRunner {
     private record Output(NodeInfo worker, int unit) {}
 
-    private record Completion(NodeInfo worker, int unit, UnitResult result) {}
+    /** The result waits in serialized form: parsed, those of all cores could take gigabytes. */
+    private record Completion(NodeInfo worker, int unit, ByteString result) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(PhaseRunner.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAXIMUM_CONTEXT_TRANSFERS = 64;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
-    private final NodeRuntime runtime;
+    private final Function<NodeInfo, IngestGrpc.IngestBlockingStub> stubs;
+    private final Supplier<List<NodeInfo>> registeredWorkers;
     private final String directory;
     private final LoadProgress progress;
     private final Runnable cancellationCheck;
@@ -64,22 +73,23 @@ final class PhaseRunner {
 
     /** {@code cancellationCheck} throws if the load must stop. */
     PhaseRunner(
-            NodeRuntime runtime,
+            Function<NodeInfo, IngestGrpc.IngestBlockingStub> stubs,
+            Supplier<List<NodeInfo>> registeredWorkers,
             String directory,
             LoadProgress progress,
             Runnable cancellationCheck,
             boolean verifyChecksums) {
         this.verifyChecksums = verifyChecksums;
-        this.runtime = runtime;
+        this.stubs = stubs;
+        this.registeredWorkers = registeredWorkers;
         this.directory = directory;
         this.progress = progress;
         this.cancellationCheck = cancellationCheck;
     }
 
-    /** Chooses the workers of this attempt: those that accept new replicas and answer now. */
-    void selectWorkers() {
-        List<NodeInfo> candidates = runtime.getReleaseCatalog().getPlacementWorkers();
-        Set<String> reachable = listFinishedUnits(candidates, Phase.INSPECT).keySet();
+    /** Chooses the workers of this attempt: the candidates that answer now. */
+    void selectWorkers(List<NodeInfo> candidates) {
+        Set<String> reachable = listUnits(candidates, Phase.INSPECT).keySet();
         workers = candidates.stream()
                 .filter(worker -> reachable.contains(worker.id()))
                 .toList();
@@ -104,7 +114,7 @@ final class PhaseRunner {
     /**
      * Runs every unit, numbered by its index, and passes each result to the consumer exactly once.
      *
-     * @return the context with this phase's output as its input
+     * @return the context with this phase's output added to its input
      */
     PhaseContext runPhase(
             Phase phase,
@@ -114,26 +124,25 @@ final class PhaseRunner {
             BiConsumer<Integer, UnitResult> consumer) {
         long startNanos = System.nanoTime();
         progress.startPhase(describePhase(phase), units.size());
-        Map<String, RoaringBitmap> finishedUnits = listFinishedUnits(workers, phase);
-        workers.stream()
-                .filter(worker -> !finishedUnits.containsKey(worker.id()))
-                .findFirst()
-                .ifPresent(PhaseRunner::failForLostWorker);
+
         PhaseContext phaseContext = context.toBuilder()
                 .setId(UUID.randomUUID().toString())
                 .setKey(createKey(phase))
+                .setDirectory(directory)
                 .setVerifyChecksums(verifyChecksums)
                 .build();
+        long[] fingerprints = UnitFingerprints.computeFingerprints(phaseContext, units);
+        UnitQueues queues = new UnitQueues(units, unitOrder, findReusableUnits(phase, fingerprints));
         ChunkLedger<Output> ledger = new ChunkLedger<>(RoaringBitmap.bitmapOfRange(0, units.size()));
-        try (Dispatcher dispatcher =
-                new Dispatcher(phaseContext, units, new UnitQueues(units, unitOrder, finishedUnits))) {
+        try (Dispatcher dispatcher = new Dispatcher(phaseContext, units, fingerprints, queues)) {
             dispatcher.startUnits();
             while (!ledger.isComplete()) {
                 Completion completion = dispatcher.waitForCompletion();
                 if (ledger.accept(
                         RoaringBitmap.bitmapOf(completion.unit()),
                         new Output(completion.worker(), completion.unit()))) {
-                    consumer.accept(completion.unit(), completion.result());
+                    consumer.accept(
+                            completion.unit(), RpcErrors.invokeCall(() -> UnitResult.parseFrom(completion.result())));
                     acceptedUnitCount++;
                     progress.finishUnit();
                 }
@@ -149,32 +158,72 @@ final class PhaseRunner {
         ledger.getPartials()
                 .forEach(output -> outputs.computeIfAbsent(output.worker(), _ -> new RoaringBitmap())
                         .add(output.unit()));
-        PhaseContext.Builder next = context.toBuilder().setInputPhase(phase).clearProducers();
-        outputs.forEach((worker, held) ->
-                next.addProducersBuilder().setWorker(Peers.toPeer(worker)).setUnits(UnitSets.encode(held)));
+        PhaseContext.Builder next = context.toBuilder()
+                .setInputDigest(
+                        context.getInputDigest() + Arrays.stream(fingerprints).sum());
+        outputs.forEach((worker, held) -> next.addProducersBuilder()
+                .setWorker(Peers.toPeer(worker))
+                .setPhase(phase)
+                .addAllUnits(held)
+                .addAllFingerprints(
+                        held.stream().mapToObj(unit -> fingerprints[unit]).toList()));
         return next.build();
     }
 
-    /** Omits the workers that do not answer. */
-    private Map<String, RoaringBitmap> listFinishedUnits(List<NodeInfo> targets, Phase phase) {
-        Map<String, RoaringBitmap> finishedUnits = new ConcurrentHashMap<>();
+    /** Returns each worker's finished and running units, and has it discard those of other input. */
+    private Map<String, RoaringBitmap> findReusableUnits(Phase phase, long[] fingerprints) {
+        Map<String, List<Long>> listings = listUnits(workers, phase);
+        Long2IntOpenHashMap unitsByFingerprint = new Long2IntOpenHashMap(
+                fingerprints, IntStream.range(0, fingerprints.length).toArray());
+        Map<String, RoaringBitmap> reusableUnits = new HashMap<>();
+        for (NodeInfo worker : workers) {
+            if (!listings.containsKey(worker.id())) {
+                failForLostWorker(worker);
+            }
+            RoaringBitmap reusable = reusableUnits.computeIfAbsent(worker.id(), _ -> new RoaringBitmap());
+            UnitSet.Builder obsolete = UnitSet.newBuilder().setKey(createKey(phase));
+            for (long fingerprint : requireNonNull(listings.get(worker.id()))) {
+                if (unitsByFingerprint.containsKey(fingerprint)) {
+                    reusable.add(unitsByFingerprint.get(fingerprint));
+                } else {
+                    obsolete.addFingerprints(fingerprint);
+                }
+            }
+            if (obsolete.getFingerprintsCount() > 0) {
+                RpcErrors.invokeCall(() ->
+                        stubs.apply(worker).withDeadlineAfter(REQUEST_TIMEOUT).discardUnits(obsolete.build()));
+            }
+        }
+        return reusableUnits;
+    }
+
+    /** Returns the fingerprints of each worker's units, and omits the workers that do not answer. */
+    private Map<String, List<Long>> listUnits(List<NodeInfo> targets, Phase phase) {
+        Map<String, List<Long>> listings = new ConcurrentHashMap<>();
+        ListRequest request = ListRequest.newBuilder()
+                .setKey(createKey(phase))
+                .addAllWorkerIds(Lists.transform(targets, NodeInfo::id))
+                .build();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             targets.forEach(worker -> executor.execute(() -> {
                 try {
-                    UnitSet units = Peers.createStub(runtime, worker)
+                    UnitSet units = stubs.apply(worker)
                             .withDeadlineAfter(REQUEST_TIMEOUT)
-                            .listUnits(createKey(phase));
-                    finishedUnits.put(worker.id(), UnitSets.decode(units.getUnits()));
+                            .listUnits(request);
+                    listings.put(worker.id(), units.getFingerprintsList());
                 } catch (RuntimeException e) {
                     LOG.warn("{}: worker {} does not answer: {}", directory, worker.id(), e.getMessage());
                 }
             }));
         }
-        return finishedUnits;
+        return listings;
     }
 
     private PhaseKey createKey(Phase phase) {
-        return PhaseKey.newBuilder().setDirectory(directory).setPhase(phase).build();
+        return PhaseKey.newBuilder()
+                .setRelease(progress.getStatus().release())
+                .setPhase(phase)
+                .build();
     }
 
     private static void failForLostWorker(NodeInfo worker) {
@@ -185,7 +234,9 @@ final class PhaseRunner {
         return switch (phase) {
             case INSPECT -> "inspecting files";
             case READ_KEYS -> "reading IDs and positions";
-            case RESOLVE_KEYS -> "checking IDs";
+            case CHECK_IDS -> "checking IDs";
+            case ASSIGN_CHUNKS -> "assigning chunks";
+            case GROUP_INDEX -> "partitioning the ID index";
             case ROUTE_ROWS -> "partitioning rows";
             case WRITE_CHUNKS -> "writing chunks";
             case WRITE_INDEX -> "writing the ID index";
@@ -194,22 +245,24 @@ final class PhaseRunner {
         };
     }
 
-    /** Keeps the workers supplied with one phase's units. Closing it cancels the running ones. */
+    /** Keeps the workers supplied with one phase's units. Closing it cancels the calls, but not the running units. */
     private final class Dispatcher implements AutoCloseable {
         private final PhaseContext context;
         private final List<UnitRequest> units;
+        private final long[] fingerprints;
         private final UnitQueues queues;
         private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         private final CompletionService<Completion> completions = new ExecutorCompletionService<>(executor);
         /** The context is sent once, and only to workers that get units. */
         private final Map<String, Supplier<Acknowledgment>> contextTransfers = new HashMap<>();
 
-        /** A context with 200,000 chunks is 1.6 MB, and each transfer holds a copy. */
+        /** A context with 200,000 chunks is up to 6 MB, and each transfer holds a copy. */
         private final Semaphore contextPermits = new Semaphore(MAXIMUM_CONTEXT_TRANSFERS);
 
         private long nextCheckNanos = System.nanoTime();
 
-        Dispatcher(PhaseContext context, List<UnitRequest> units, UnitQueues queues) {
+        Dispatcher(PhaseContext context, List<UnitRequest> units, long[] fingerprints, UnitQueues queues) {
+            this.fingerprints = fingerprints;
             this.context = context;
             this.units = units;
             this.queues = queues;
@@ -259,20 +312,19 @@ final class PhaseRunner {
             UnitRequest request = units.get(unit).toBuilder()
                     .setContextId(context.getId())
                     .setUnit(unit)
+                    .setFingerprint(fingerprints[unit])
                     .build();
             Future<Completion> _ = completions.submit(() -> RpcErrors.invokeCall(() -> {
                 Acknowledgment _ = contextTransfer.get();
                 return new Completion(
-                        worker, unit, Peers.createStub(runtime, worker).runUnit(request));
+                        worker, unit, stubs.apply(worker).runUnit(request).toByteString());
             }));
         }
 
         private Acknowledgment sendContext(NodeInfo worker) {
             contextPermits.acquireUninterruptibly();
             try {
-                return Peers.createStub(runtime, worker)
-                        .withDeadlineAfter(REQUEST_TIMEOUT)
-                        .openPhase(context);
+                return stubs.apply(worker).withDeadlineAfter(REQUEST_TIMEOUT).openPhase(context);
             } finally {
                 contextPermits.release();
             }
@@ -283,8 +335,7 @@ final class PhaseRunner {
             if (System.nanoTime() - nextCheckNanos >= 0) {
                 nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
                 cancellationCheck.run();
-                Set<NodeInfo> liveWorkers =
-                        new HashSet<>(runtime.getMembership().getWorkers());
+                Set<NodeInfo> liveWorkers = new HashSet<>(registeredWorkers.get());
                 workers.stream()
                         .filter(worker -> !liveWorkers.contains(worker))
                         .findFirst()

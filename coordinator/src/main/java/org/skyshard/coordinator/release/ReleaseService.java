@@ -66,9 +66,18 @@ public final class ReleaseService implements AutoCloseable {
         return runtime.getReleaseCatalog().verifyRelease(name);
     }
 
-    /** Also cancels a load. Returns false if queries still use the release, which is then deleted after them. */
+    /** Also cancels a load, or deletes what a failed one has left. Returns false if queries still use the release, which is then deleted after them. */
     public boolean dropRelease(String name) {
-        return runtime.getReleaseCatalog().dropRelease(name, DROP_TIMEOUT);
+        try {
+            return runtime.getReleaseCatalog().dropRelease(name, DROP_TIMEOUT);
+        } catch (SkyshardException e) {
+            if (e.getCode() == ErrorCode.NOT_FOUND
+                    && LoadManifest.findNameProblem(name) == null
+                    && LoadJob.retainUnits(runtime, name, false)) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** Opens a staged or published release, which is not deleted until the result is closed. */

@@ -25,6 +25,8 @@ import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.storage.ChunkEntry;
+import org.skyshard.storage.ChunkTableEntry;
 import org.skyshard.storage.ManifestBuilder;
 import org.skyshard.storage.ReleaseManifest;
 import org.skyshard.storage.TableEntries;
@@ -32,8 +34,10 @@ import org.skyshard.storage.TableEntries;
 /** Runs the phases that write and replicate a release's files, and assembles its manifest. */
 final class ReleaseWriter {
     private static final int INDEX_ENTRY_BYTES = 14;
+    private static final int INDEX_GROUPS_PER_WORKER = 4;
 
     private final PhaseRunner runner;
+    private final LoadSettings settings;
     private final LoadSource.WritePlan plan;
     private final List<TableSchema> tables;
     private final List<UnitRequest> shardUnits = new ArrayList<>();
@@ -42,10 +46,12 @@ final class ReleaseWriter {
     private final Map<String, Peer> peers;
     private final ManifestBuilder manifest;
     private final Map<String, BigInteger> totals = new TreeMap<>();
+    private long attachedRowCount;
 
     ReleaseWriter(
             LoadSource source, String directory, LoadSettings settings, PhaseRunner runner, LoadSource.WritePlan plan) {
         this.runner = runner;
+        this.settings = settings;
         this.plan = plan;
         tables = plan.context().getTablesList().stream()
                 .map(table -> TableEntries.toSchema(table.getSchema()))
@@ -64,7 +70,10 @@ final class ReleaseWriter {
                         .setTable(table)
                         .setPartition(shard)
                         .build());
-                byteCounts.add(1 + tables.get(table).rowCount() * INDEX_ENTRY_BYTES / shardCount);
+                byteCounts.add(1
+                        + requireNonNull(plan.rowCounts().get(tables.get(table).name()))
+                                * INDEX_ENTRY_BYTES
+                                / shardCount);
             }
         }
         unitBytes = byteCounts.toLongArray();
@@ -86,18 +95,24 @@ final class ReleaseWriter {
 
     ReleaseManifest writeRelease() {
         writeReplicatedTables();
-        writeIndex(writeChunks());
+        PhaseContext context = writeChunks();
+        writeIndex(context.hasGenerator() ? plan.context() : groupIndexEntries(context));
         ReleaseManifest release = manifest.build();
-        for (TableSchema table : tables) {
-            long rowCount = release.getSchema().getTable(table.name()).rowCount();
-            boolean isCountKnown = !plan.context().hasGenerator() || table.kind() == TableKind.PARTITIONED;
-            if (isCountKnown && rowCount != table.rowCount()) {
-                throw new SkyshardException(
-                        ErrorCode.INTERNAL,
-                        "table " + table.name() + " has " + rowCount + " stored rows, expected " + table.rowCount());
-            }
+        plan.rowCounts()
+                .forEach((table, expected) -> checkRowCount(
+                        "table " + table, release.getSchema().getTable(table).rowCount(), expected));
+        Long expectedAttachedCount = plan.attachedRowCount();
+        if (expectedAttachedCount != null) {
+            checkRowCount("the child tables without their orphans", attachedRowCount, expectedAttachedCount);
         }
         return release;
+    }
+
+    private static void checkRowCount(String subject, long actual, long expected) {
+        if (actual != expected) {
+            throw new SkyshardException(
+                    ErrorCode.INTERNAL, actual + " rows were stored for " + subject + ", expected " + expected);
+        }
     }
 
     /** Staging copies these files to every worker. */
@@ -128,11 +143,28 @@ final class ReleaseWriter {
                 .toList();
         IntArrays.stableSort(largestFirst, (left, right) -> Long.compare(unitBytes[right], unitBytes[left]));
         return runner.runPhase(
-                Phase.WRITE_CHUNKS,
-                plan.context(),
-                units,
-                largestFirst,
-                (_, result) -> manifest.addChunk(result.getChunk()));
+                Phase.WRITE_CHUNKS, plan.context(), units, largestFirst, (_, result) -> addChunk(result.getChunk()));
+    }
+
+    private void addChunk(ChunkEntry chunk) {
+        manifest.addChunk(chunk);
+        for (ChunkTableEntry part : chunk.getTablesList()) {
+            if (tables.get(part.getTable()).kind() == TableKind.CHILD) {
+                attachedRowCount += part.getRows().getRowCount() - part.getOrphanCount();
+            }
+        }
+    }
+
+    private PhaseContext groupIndexEntries(PhaseContext context) {
+        long chunkCount = plan.chunks().getChunkCount();
+        int unitCount = Math.min(shardUnits.size(), INDEX_GROUPS_PER_WORKER * settings.getWorkersCount());
+        List<UnitRequest> units = IntStream.range(0, unitCount)
+                .mapToObj(unit -> UnitRequest.newBuilder()
+                        .setFirstChunk((int) (chunkCount * unit / unitCount))
+                        .setEndChunk((int) (chunkCount * (unit + 1) / unitCount))
+                        .build())
+                .toList();
+        return runner.runPhase(Phase.GROUP_INDEX, context, units, (_, _) -> {});
     }
 
     private void writeIndex(PhaseContext context) {

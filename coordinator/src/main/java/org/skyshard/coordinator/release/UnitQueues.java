@@ -28,9 +28,7 @@ final class UnitQueues {
         RoaringBitmap anyFinished = new RoaringBitmap();
         finishedUnits.forEach((worker, finished) -> {
             Deque<Integer> queue = new ArrayDeque<>();
-            finished.stream()
-                    .filter(unit -> unit < units.size() && anyFinished.checkedAdd(unit))
-                    .forEach(queue::add);
+            finished.stream().filter(anyFinished::checkedAdd).forEach(queue::add);
             workerQueues.put(worker, queue);
         });
         int[] remainingUnits = Arrays.stream(unitOrder)

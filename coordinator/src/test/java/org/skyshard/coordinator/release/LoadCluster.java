@@ -9,13 +9,17 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -32,6 +36,7 @@ import org.skyshard.ingest.IngestService;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.shuffle.UnitStore;
 
 /** A metadata member, a coordinator and three workers in this JVM, on loopback sockets. */
 final class LoadCluster implements AutoCloseable {
@@ -107,6 +112,15 @@ final class LoadCluster implements AutoCloseable {
             }
         }
         return files;
+    }
+
+    List<Path> listUnitFiles(String release, Phase phase) {
+        String name = UnitStore.getUnitsPrefix(release) + "/" + phase.name().toLowerCase(Locale.ROOT);
+        return WORKER_IDS.stream()
+                .map(worker -> getFileRoot(worker).resolve(name).toFile().listFiles())
+                .filter(Objects::nonNull)
+                .flatMap(files -> Arrays.stream(files).map(File::toPath))
+                .toList();
     }
 
     LoadStatus waitForLoad(String name) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -92,10 +93,7 @@ class ReleaseLoadTest {
                         .count());
         assertThat(reference.placement().getReplicaCount()).isEqualTo(2);
         reference.assertReplicasIntact();
-        assertThat(reference
-                        .fileRoots()
-                        .apply("worker-0")
-                        .resolve(UnitStore.getStagingPrefix(reference.manifest().getDirectory())))
+        assertThat(reference.fileRoots().apply("worker-0").resolve(UnitStore.getUnitsPrefix("reference")))
                 .doesNotExist();
     }
 
@@ -212,7 +210,7 @@ class ReleaseLoadTest {
                             .limit(2)
                             .toList()) {
                         byte[] bytes = Files.readAllBytes(file);
-                        // The first block, and the last index entry.
+                        // The first block, and the entry of chunk 1.
                         bytes[damagedCount.getAndIncrement() == 0 ? 20 : bytes.length - 70] ^= 1;
                         Files.write(file, bytes);
                     }
@@ -241,18 +239,84 @@ class ReleaseLoadTest {
     void invalidRowFailsTheLoadAndLeavesNothing(String row, String message, @TempDir Path input) throws IOException {
         Files.writeString(input.resolve("a.csv"), formatRows(0, 100));
         Files.writeString(input.resolve("b.csv"), formatRows(100, 5100) + row);
-        Set<Path> filesBefore = Set.copyOf(cluster.listFiles());
+
         cluster.getReleases().startLoad(createRequest(input, "invalid"));
         assertThat(cluster.waitForLoad("invalid"))
                 .extracting(LoadStatus::errorCode, LoadStatus::message)
                 .containsExactly(ErrorCode.INVALID_INPUT, message);
         assertThat(cluster.getReleases().listReleases())
                 .noneMatch(release -> release.name().equals("invalid"));
+        assertThat(cluster.getReleases().dropRelease("invalid")).isTrue();
         await().ignoreExceptions()
                 .atMost(Duration.ofSeconds(30))
                 .untilAsserted(() -> assertThat(cluster.listFiles())
-                        .filteredOn(file -> file.toString().contains(".staging"))
-                        .isSubsetOf(filesBefore));
+                        .noneMatch(file -> file.toString().contains(UnitStore.getPrefix("invalid"))));
+        assertThatThrownBy(() -> cluster.getReleases().dropRelease("invalid")).hasMessageContaining("invalid");
+    }
+
+    /** The bad row is found while keys are read, while IDs are checked, or while rows are partitioned. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"-1,1,91,7 | 10", "100017,1,2,7 | 20", "-1,1,2,70000 | 28"})
+    void correctedLoadReusesTheUnitsOfOtherFiles(String badRow, int minimumReusedCount, @TempDir Path input)
+            throws IOException {
+        for (int file = 0; file < 12; file++) {
+            Files.writeString(
+                    input.resolve("a" + (char) ('a' + file) + ".csv"),
+                    formatRows(100_000 + 1500 * file, 101_500 + 1500 * file)
+                            .replace("dec\n", "dec,n\n")
+                            .replace("5\n", "5,7\n"));
+        }
+        Path lastFile = input.resolve("al.csv");
+        String rows = Files.readString(lastFile);
+        Files.writeString(lastFile, rows + badRow);
+        LoadRequest request = createRequest(input, "corrected");
+        Path manifest = Path.of(request.manifest());
+        Files.writeString(manifest, Files.readString(manifest).replace("}", ", columns: [{name: n, type: SMALLINT}]}"));
+        cluster.getReleases().startLoad(request);
+        assertThat(cluster.waitForLoad("corrected").message()).startsWith("al.csv, row 1501");
+
+        Files.writeString(lastFile, rows + "-1,1.0,2,7");
+        long reusedCount = cluster.sumCounter("ingest_units_reused");
+        cluster.getReleases().startLoad(request);
+        assertThat(cluster.readRelease("corrected").readRows("t"))
+                .hasSize(18_001)
+                .doesNotHaveDuplicates()
+                .contains(List.of(-1L, 1.0, 2.0, 7));
+        assertThat(cluster.getReleases().dropRelease("corrected")).isTrue();
+        assertThat(cluster.sumCounter("ingest_units_reused") - reusedCount).isGreaterThanOrEqualTo(minimumReusedCount);
+    }
+
+    @Test
+    void lostWorkerRepeatsOnlyItsOwnUnits() throws IOException {
+        List<Path> unitsBefore = new CopyOnWriteArrayList<>();
+        List<Path> unitsAfter = new CopyOnWriteArrayList<>();
+        Set<Phase> startedPhases = ConcurrentHashMap.newKeySet();
+        cluster.setUnitListener((worker, phase) -> {
+            if (!worker.equals("worker-0") && phase == Phase.WRITE_CHUNKS && startedPhases.add(phase)) {
+                unitsBefore.addAll(cluster.listUnitFiles("share", Phase.ROUTE_ROWS));
+                unitsBefore.forEach(file -> file.toFile().setLastModified(0));
+                cluster.stopWorker("worker-0");
+            } else if (phase == Phase.WRITE_INDEX && startedPhases.add(phase)) {
+                cluster.listUnitFiles("share", Phase.ROUTE_ROWS).stream()
+                        .filter(file -> file.toFile().lastModified() > 0)
+                        .forEach(unitsAfter::add);
+            }
+        });
+        cluster.getReleases().startLoad(catalog.createRequest("share"));
+        try {
+            assertEqualsReference("share");
+        } finally {
+            cluster.startWorker("worker-0");
+        }
+        assertThat(unitsAfter)
+                .isNotEmpty()
+                .extracting(Path::getFileName)
+                .containsExactlyInAnyOrderElementsOf(unitsBefore.stream()
+                        .filter(file -> file.startsWith(cluster.getFileRoot("worker-0")))
+                        .map(Path::getFileName)
+                        .toList());
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.ingest.partition.ChunkMap;
+import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.partition.SortedLongs;
 import org.skyshard.ingest.proto.DenseRegion;
 import org.skyshard.ingest.proto.GeneratorOptions;
@@ -22,11 +23,6 @@ import org.skyshard.storage.RowLocation;
 public final class CatalogGenerator {
     /** The rows of one chunk, in stored order; each source can be read once. */
     public record ChunkRows(BatchSource objects, BatchSource overlap, int[] detectionOffsets, BatchSource detections) {}
-
-    /** Receives ID index entries in key order. */
-    public interface IndexSink {
-        void addEntry(long key, int chunk, int row);
-    }
 
     private static final double OBJECT_ROW_BYTES = 165;
     private static final double DETECTION_ROW_BYTES = 62;

@@ -2,6 +2,7 @@ package org.skyshard.ingest.manifest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,8 +41,12 @@ public final class SchemaResolver {
         names = ColumnNames.getNames(columns);
         untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
         table.columns().forEach(this::applyOverride);
+        // A million files may share one layout object.
+        Set<FileLayout> mergedLayouts = Sets.newIdentityHashSet();
         for (int file = 1; file < layouts.size(); file++) {
-            mergeFile(table.files().get(file), layouts.get(file));
+            if (mergedLayouts.add(layouts.get(file))) {
+                mergeFile(table.files().get(file), layouts.get(file));
+            }
         }
         layouts.forEach(this::checkTypeErrors);
     }

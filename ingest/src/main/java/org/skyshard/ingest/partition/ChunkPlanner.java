@@ -12,25 +12,48 @@ public final class ChunkPlanner {
     public static final int MAXIMUM_GRID_ORDER = 8;
 
     private static final long MINIMUM_DEFAULT_BYTES = 1 << 20;
-    private static final long MAXIMUM_DEFAULT_BYTES = 64 << 20;
+    private static final long USUAL_DEFAULT_BYTES = 64 << 20;
+    private static final long MAXIMUM_DEFAULT_BYTES = 4L << 30;
     private static final int MAXIMUM_DEFAULT_CHUNK_COUNT = 200_000;
-    private static final int CHUNKS_PER_CORE = 4;
+    private static final int MINIMUM_CHUNKS_PER_CORE = 4;
+    private static final int MAXIMUM_CHUNKS_PER_CORE = 32;
+
+    /** A wide table gets larger chunks, so that a scan reads some 100 kB of each column at once, even beside a child table. */
+    private static final long BYTES_PER_COLUMN = 1 << 20;
+
+    private static final int WIDE_CHUNKS_PER_WORKER = 24;
     /** Splitting in four leaves the mean chunk at about this fraction of the target size. */
     private static final double MEAN_FILL = 0.45;
 
-    /** The fill if every split cell was just over the target. */
-    private static final double MINIMUM_FILL = 0.25;
+    /** Default sizes have this many steps between two powers of two. */
+    private static final int SIZE_STEP_COUNT = 8;
 
-    private static final int MAXIMUM_ORDER = 16;
+    public static final int MAXIMUM_ORDER = 16;
 
     private ChunkPlanner() {}
 
-    public static long getDefaultChunkBytes(double totalBytes, int coreCount) {
-        long bytes = Math.clamp(
-                (long) (totalBytes / (MEAN_FILL * CHUNKS_PER_CORE * coreCount)),
-                MINIMUM_DEFAULT_BYTES,
-                MAXIMUM_DEFAULT_BYTES);
-        return Math.max(bytes, (long) (totalBytes / (MINIMUM_FILL * MAXIMUM_DEFAULT_CHUNK_COUNT)));
+    /** The size is rounded, so that the correction of a few input rows does not change it. */
+    public static long getDefaultChunkBytes(double totalBytes, int maximumColumnCount, int workerCount, int coreCount) {
+        long wideBytes = Math.min(maximumColumnCount * BYTES_PER_COLUMN, (long)
+                (totalBytes / (MEAN_FILL * WIDE_CHUNKS_PER_WORKER * workerCount)));
+        long coreBytes = (long) (totalBytes / (MEAN_FILL * coreCount));
+        long balancedBytes = Math.clamp(
+                Math.max(USUAL_DEFAULT_BYTES, wideBytes),
+                coreBytes / MAXIMUM_CHUNKS_PER_CORE,
+                coreBytes / MINIMUM_CHUNKS_PER_CORE);
+        long bytes = Math.max(Math.clamp(balancedBytes, MINIMUM_DEFAULT_BYTES, MAXIMUM_DEFAULT_BYTES), (long)
+                (totalBytes / MAXIMUM_DEFAULT_CHUNK_COUNT));
+        return bytes - bytes % (Long.highestOneBit(bytes) / SIZE_STEP_COUNT);
+    }
+
+    /** Returns the adaptive map for a default size, which is raised until there are at most 200,000 chunks. */
+    public static ChunkMap createDefaultMap(ByteDistribution distribution, long chunkBytes, double overlapDegrees) {
+        for (long bytes = chunkBytes; ; bytes += Long.highestOneBit(bytes) / SIZE_STEP_COUNT) {
+            ChunkMap chunks = createAdaptiveMap(distribution, bytes, overlapDegrees);
+            if (chunks.getChunkCount() <= MAXIMUM_DEFAULT_CHUNK_COUNT) {
+                return chunks;
+            }
+        }
     }
 
     /** Fails early if the chunk size must give too many chunks. */

@@ -74,7 +74,7 @@ final class CsvSplitter extends FilterInputStream {
                         startBytes.getLong(split + 1),
                         decimalComma,
                         dateOrder,
-                        false))
+                        0))
                 .toList();
     }
 

@@ -5,7 +5,7 @@ package org.skyshard.ingest.reader;
  *
  * @param startByte with {@code endByte}, the range of a Parquet file's row groups or of a text file's lines
  * @param decimalComma whether the numbers of a delimited text file have a decimal comma
- * @param columnar whether reading some columns costs nothing for the others
+ * @param rowGroupRowCount a bound on the rows in one row group of a columnar file; 0 for other formats
  */
 public record FileSplit(
         long firstRow,
@@ -14,18 +14,18 @@ public record FileSplit(
         long endByte,
         boolean decimalComma,
         DateOrder dateOrder,
-        boolean columnar) {
+        long rowGroupRowCount) {
     /** A dictionary and two decoded pages of the usual size, which is at most 1 MB. */
     private static final long COLUMN_BUFFER_BYTES = 4 << 20;
 
     private static final int DECODED_VALUE_BYTES = 16;
 
     static FileSplit createWholeFile(long rowCount) {
-        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, false);
+        return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
     }
 
     /** Returns the heap that reading each column takes, in bytes; at least 1. */
     public long estimateColumnMemory() {
-        return columnar ? Math.clamp(DECODED_VALUE_BYTES * rowCount, 1, COLUMN_BUFFER_BYTES) : 1;
+        return Math.clamp(DECODED_VALUE_BYTES * rowGroupRowCount, 1, COLUMN_BUFFER_BYTES);
     }
 }

@@ -44,7 +44,7 @@ final class FitsFormat implements TableFormat {
                     startByte + rowCount * table.rowBytes(),
                     false,
                     DateOrder.UNKNOWN,
-                    false));
+                    0));
         }
         return new FileLayout(findMasks(table.describeColumns()).getDataColumns(), Set.of(), splits);
     }

@@ -145,7 +145,7 @@ final class ParquetFormat implements TableFormat {
                     ? Long.MAX_VALUE
                     : rowGroups.get(index + 1).columns().getFirst().chunkStartOffset();
             if (endByte - startByte >= SPLIT_BYTES) {
-                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, DateOrder.UNKNOWN, true));
+                splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, DateOrder.UNKNOWN, rowCount));
                 firstRow += rowCount;
                 rowCount = 0;
                 startByte = endByte;

@@ -1,54 +1,48 @@
 package org.skyshard.ingest.shuffle;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
-import org.skyshard.ingest.proto.Block;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.ingest.proto.UnitResult;
 
 /**
- * Reads one unit's output. The layout is: the blocks, the {@link UnitResult}, an entry for each block in partition
- * order, and a trailer. The trailer is an entry for the result, with the block count and the format version in place of
- * the partition and the sequence. Each entry has its own checksum, so a binary search on disk verifies all that it
- * relies on, and a worker keeps no index in memory. Damage is an IOException.
+ * Reads one unit's output: blocks, then entries whose <em>slots</em> are numbered from the end of the file. Slot 0 is the
+ * {@link UnitResult}, slot p + 1 is the first block of partition p, and each entry names the slot of the next block. A
+ * block thus costs two reads and no index in memory. An entry's checksum also covers its slot and the format version.
+ * Damage is an IOException.
  */
 final class UnitFile implements AutoCloseable {
-    record Entry(long partition, long sequence, long offset, int length, int checksum) {
-        byte[] toBytes() {
+    /** {@code length} is 0 for an empty partition, and {@code nextSlot} is 0 for a partition's last block. */
+    record Entry(long offset, int length, int checksum, int nextSlot) {
+        static final Entry EMPTY = new Entry(0, 0, 0, 0);
+
+        byte[] toBytes(int slot) {
             ByteBuffer bytes = ByteBuffer.allocate(ENTRY_BYTES)
-                    .putLong(partition)
-                    .putLong(sequence)
                     .putLong(offset)
                     .putInt(length)
-                    .putInt(checksum);
-            return bytes.putInt(computeChecksum(bytes.slice(0, bytes.position())))
+                    .putInt(checksum)
+                    .putInt(nextSlot);
+            return bytes.putInt(computeChecksum(bytes.slice(0, bytes.position())) ^ slot ^ FORMAT_VERSION << 24)
                     .array();
         }
     }
 
-    static final int FORMAT_VERSION = 1;
-
-    private static final int ENTRY_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
+    private static final int FORMAT_VERSION = 2;
+    private static final int ENTRY_BYTES = Long.BYTES + 4 * Integer.BYTES;
 
     private final FileChannel channel;
-    private final Entry trailer;
+    private final long sizeBytes;
 
     UnitFile(Path path) throws IOException {
-        channel = FileChannel.open(path);
-        try {
-            trailer = readEntryAt(channel.size() - ENTRY_BYTES);
-            if (trailer.sequence() != FORMAT_VERSION) {
-                throw new IOException("format version " + trailer.sequence() + ", expected " + FORMAT_VERSION);
-            }
-        } catch (IOException e) {
-            channel.close();
-            throw e;
-        }
+        channel = DiskFiles.openChannel(path, IoClass.LOAD, StandardOpenOption.READ);
+        sizeBytes = channel.size();
     }
 
     static int computeChecksum(ByteBuffer bytes) {
@@ -57,37 +51,30 @@ final class UnitFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
+    static int getFirstSlot(int partition) {
+        return partition + 1;
+    }
+
     UnitResult readResult() throws IOException {
-        return UnitResult.parseFrom(readData(trailer));
+        return UnitResult.parseFrom(readData(readEntry(0)));
     }
 
-    /** Returns the index of the first block of this or a later partition. */
-    int findFirstBlock(long partition) throws IOException {
-        int low = 0;
-        int high = getBlockCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (readEntry(middle).partition() < partition) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+    Entry readEntry(int slot) throws IOException {
+        byte[] bytes = readBytes(sizeBytes - (slot + 1L) * ENTRY_BYTES, ENTRY_BYTES);
+        ByteBuffer fields = ByteBuffer.wrap(bytes);
+        Entry entry = new Entry(fields.getLong(), fields.getInt(), fields.getInt(), fields.getInt());
+        if (!Arrays.equals(bytes, entry.toBytes(slot))) {
+            throw new IOException("slot " + slot + " is damaged or not of format version " + FORMAT_VERSION);
         }
-        return low;
+        return entry;
     }
 
-    /** Returns the block with this index, or null if there is none or it belongs to another partition. */
-    @Nullable
-    Block readBlock(int index, long partition) throws IOException {
-        Entry entry = index < getBlockCount() ? readEntry(index) : null;
-        if (entry == null || entry.partition() != partition) {
-            return null;
+    byte[] readData(Entry entry) throws IOException {
+        byte[] bytes = readBytes(entry.offset(), entry.length());
+        if (computeChecksum(ByteBuffer.wrap(bytes)) != entry.checksum()) {
+            throw new IOException("checksum mismatch at offset " + entry.offset());
         }
-        return Block.newBuilder()
-                .setSequence(entry.sequence())
-                .setBatch(UnsafeByteOperations.unsafeWrap(readData(entry).array()))
-                .setChecksum(entry.checksum())
-                .build();
+        return bytes;
     }
 
     @Override
@@ -95,40 +82,13 @@ final class UnitFile implements AutoCloseable {
         channel.close();
     }
 
-    private int getBlockCount() {
-        return (int) trailer.partition();
-    }
-
-    private Entry readEntry(int index) throws IOException {
-        return readEntryAt(trailer.offset() + trailer.length() + (long) index * ENTRY_BYTES);
-    }
-
-    private Entry readEntryAt(long offset) throws IOException {
-        ByteBuffer bytes = readBytes(offset, ENTRY_BYTES);
-        Entry entry = new Entry(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getInt(), bytes.getInt());
-        verifyChecksum(bytes.slice(0, bytes.position()), bytes.getInt(), offset);
-        return entry;
-    }
-
-    private ByteBuffer readData(Entry entry) throws IOException {
-        ByteBuffer bytes = readBytes(entry.offset(), entry.length());
-        verifyChecksum(bytes, entry.checksum(), entry.offset());
-        return bytes;
-    }
-
-    private ByteBuffer readBytes(long offset, int length) throws IOException {
+    private byte[] readBytes(long offset, int length) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);
         while (bytes.hasRemaining()) {
             if (offset < 0 || channel.read(bytes, offset + bytes.position()) < 0) {
                 throw new EOFException("the file is truncated");
             }
         }
-        return bytes.flip();
-    }
-
-    private static void verifyChecksum(ByteBuffer bytes, int expected, long offset) throws IOException {
-        if (computeChecksum(bytes) != expected) {
-            throw new IOException("checksum mismatch at offset " + offset);
-        }
+        return bytes.array();
     }
 }

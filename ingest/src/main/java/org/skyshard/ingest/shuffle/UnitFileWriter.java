@@ -5,88 +5,85 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.proto.UnitResult;
 
-/** Writes one unit's output; {@link UnitFile} describes the layout. For one thread. */
+/** Writes the file that {@link UnitFile} describes. A partition keeps the order of its rows. For one thread. */
 public final class UnitFileWriter implements AutoCloseable {
-    private static final int MAXIMUM_BLOCK_BYTES = 1 << 20;
-    private static final int BUFFER_BYTES = 1 << 18;
+    /** Below half of the smallest G1 region, so that no block is a humongous object. */
+    private static final int MAXIMUM_BLOCK_BYTES = 480 << 10;
 
-    private final Path temporaryPath;
-    private final Path path;
     private final OutputStream output;
-    private final List<UnitFile.Entry> entries = new ArrayList<>();
-    private @Nullable ByteBuffer encoded;
+    private final BlockCodec codec = new BlockCodec();
+    private final List<UnitFile.Entry> slots;
+    private final int[] lastSlots;
     private long offset;
 
-    UnitFileWriter(Path temporaryPath, Path path) throws IOException {
-        this.temporaryPath = temporaryPath;
-        this.path = path;
-        output = new BufferedOutputStream(Files.newOutputStream(temporaryPath), BUFFER_BYTES);
+    public UnitFileWriter(Path path, int partitionCount) {
+        slots = new ArrayList<>(Collections.nCopies(UnitFile.getFirstSlot(partitionCount), UnitFile.Entry.EMPTY));
+        lastSlots = new int[partitionCount];
+        try {
+            output = new BufferedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), MAXIMUM_BLOCK_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    /** Writes each row to the partitions that {@code routes} names for it. A partition keeps the order of its routes. */
-    public void writeRows(int segment, Batch rows, RowRoutes routes) {
-        int blockRowCount = (int)
-                Math.max(1, (long) MAXIMUM_BLOCK_BYTES * rows.rowCount() / Math.max(1, Batches.getByteSize(rows)));
-        GatherWindow window = new GatherWindow(rows);
-        routes.visitPartitions((partition, sortedRows, start, end) -> {
-            for (int first = start; first < end; first += blockRowCount) {
-                writeBlock(
-                        partition,
-                        (long) segment << Integer.SIZE | (first - start),
-                        window.gatherRows(sortedRows, first, Math.min(blockRowCount, end - first)));
+    int getPartitionCount() {
+        return lastSlots.length;
+    }
+
+    public void writeRows(int partition, Batch rows) {
+        writeRows(partition, rows, 0, rows.rowCount());
+    }
+
+    void writeRows(int partition, Batch rows, int start, int end) {
+        long rowBytes = Math.ceilDiv(Batches.getByteSize(rows) + 1, rows.rowCount() + 1);
+        int blockRowCount = Math.clamp(MAXIMUM_BLOCK_BYTES / rowBytes, 1, MAXIMUM_BLOCK_BYTES / Long.BYTES);
+        for (int first = start; first < end; first += blockRowCount) {
+            UnitFile.Entry entry = writeData(codec.encode(rows, first, Math.min(blockRowCount, end - first)));
+            if (lastSlots[partition] == 0) {
+                lastSlots[partition] = UnitFile.getFirstSlot(partition);
+                slots.set(lastSlots[partition], entry);
+            } else {
+                UnitFile.Entry last = slots.get(lastSlots[partition]);
+                slots.set(
+                        lastSlots[partition],
+                        new UnitFile.Entry(last.offset(), last.length(), last.checksum(), slots.size()));
+                lastSlots[partition] = slots.size();
+                slots.add(entry);
             }
-        });
+        }
     }
 
-    /** See {@link Block#getSequence}. */
-    public void writeBlock(long partition, long sequence, Batch rows) {
-        ByteBuffer bytes = BatchCodec.encode(rows, encoded);
-        encoded = bytes;
-        entries.add(new UnitFile.Entry(partition, sequence, offset, bytes.limit(), UnitFile.computeChecksum(bytes)));
+    /** Completes the file. It is not fsynced: if a power loss damages it, a checksum fails and the unit reruns. */
+    public void finish(UnitResult result) throws IOException {
+        slots.set(0, writeData(ByteBuffer.wrap(result.toByteArray())));
+        for (int slot = slots.size() - 1; slot >= 0; slot--) {
+            output.write(slots.get(slot).toBytes(slot));
+        }
+        output.close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        output.close();
+    }
+
+    private UnitFile.Entry writeData(ByteBuffer bytes) {
         try {
             output.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         offset += bytes.limit();
-    }
-
-    /** Makes the file visible. It is not fsynced: if a power loss damages it, a checksum fails and the unit reruns. */
-    public void commit(UnitResult result) throws IOException {
-        byte[] resultBytes = result.toByteArray();
-        entries.sort(Comparator.comparingLong(UnitFile.Entry::partition));
-        UnitFile.Entry trailer = new UnitFile.Entry(
-                entries.size(),
-                UnitFile.FORMAT_VERSION,
-                offset,
-                resultBytes.length,
-                UnitFile.computeChecksum(ByteBuffer.wrap(resultBytes)));
-        output.write(resultBytes);
-        for (UnitFile.Entry entry : entries) {
-            output.write(entry.toBytes());
-        }
-        output.write(trailer.toBytes());
-        output.close();
-        Files.createDirectories(path.getParent());
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    @Override
-    public void close() throws IOException {
-        try (output) {
-            Files.deleteIfExists(temporaryPath);
-        }
+        return new UnitFile.Entry(offset - bytes.limit(), bytes.limit(), UnitFile.computeChecksum(bytes), 0);
     }
 }

@@ -1,49 +1,67 @@
 package org.skyshard.ingest.shuffle;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.Counters;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.exchange.UnitSets;
 import org.skyshard.ingest.proto.Block;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;
 import org.skyshard.ingest.proto.PhaseKey;
 import org.skyshard.ingest.proto.UnitResult;
 
-/** The finished units on one worker. A damaged unit is deleted when it is found, so the next attempt reruns it. */
+/**
+ * The finished units on one worker, named by their fingerprints. A damaged unit is deleted when it is found, so the next
+ * attempt reruns it. Thread-safe.
+ */
 public final class UnitStore {
-    private static final int PAGE_BYTES = 4 << 20;
+    /** Holds a directory for each release name. It is outside the release, so that a corrected load can reuse it. */
+    public static final String ROOT = "loads";
+
+    private static final int PAGE_BYTES = 1 << 20;
 
     private final FileStore files;
+    private final LongAdder readCount;
 
-    public UnitStore(FileStore files) {
+    public UnitStore(FileStore files, Counters counters) {
         this.files = files;
+        readCount = counters.getCounter("ingest_shuffle_reads");
     }
 
-    /** Returns the prefix of a load's temporary files. It is inside the release's directory, which a drop deletes. */
-    public static String getStagingPrefix(String releaseDirectory) {
-        return releaseDirectory + "/.staging";
+    public static String getPrefix(String release) {
+        return ROOT + "/" + release;
     }
 
-    public RoaringBitmap listUnits(PhaseKey key) {
-        return RoaringBitmap.bitmapOf(files.listDirectory(getPhasePrefix(key)).stream()
-                .mapToInt(Integer::parseInt)
-                .toArray());
+    public static String getUnitsPrefix(String release) {
+        return getPrefix(release) + "/units";
     }
 
-    public UnitFileWriter createWriter(PhaseKey key, int unit) throws IOException {
-        return new UnitFileWriter(files.createTemporaryPath(), files.resolvePath(getName(key, unit)));
+    public List<Long> listUnits(PhaseKey key) {
+        return files.listDirectory(getPhasePrefix(key)).stream()
+                .map(HexFormat::fromHexDigitsToLong)
+                .toList();
+    }
+
+    public Path resolvePath(PhaseKey key, long fingerprint) {
+        return files.resolvePath(getName(key, fingerprint));
+    }
+
+    public void deleteUnit(PhaseKey key, long fingerprint) {
+        files.deleteByPrefix(getName(key, fingerprint));
     }
 
     /** Returns null unless the unit has finished here and its result is intact. */
-    public @Nullable UnitResult findResult(PhaseKey key, int unit) {
-        try (UnitFile file = new UnitFile(files.resolvePath(getName(key, unit)))) {
+    public @Nullable UnitResult findResult(PhaseKey key, long fingerprint) {
+        try (UnitFile file = new UnitFile(resolvePath(key, fingerprint))) {
             return file.readResult();
         } catch (IOException e) {
             return null;
@@ -53,43 +71,46 @@ public final class UnitStore {
     public FetchResponse fetchBlocks(FetchRequest request) {
         FetchResponse.Builder response = FetchResponse.newBuilder();
         long byteCount = 0;
-        for (int unit : UnitSets.decode(request.getUnits())) {
-            if (unit < request.getFirstUnit()) {
-                continue;
-            }
-            String name = getName(request.getKey(), unit);
-            try (UnitFile file = new UnitFile(files.resolvePath(name))) {
-                int firstIndex = file.findFirstBlock(request.getPartition());
-                int skippedCount = unit == request.getFirstUnit() ? request.getFirstBlock() : 0;
-                for (Block block;
-                        (block = file.readBlock(firstIndex + skippedCount, request.getPartition())) != null; ) {
-                    response.addBlocks(block);
-                    skippedCount++;
-                    byteCount += block.getBatch().size();
+        int slot = request.getFirstSlot();
+        for (int index = request.getFirstIndex(); index < request.getFingerprintsCount(); index++) {
+            long fingerprint = request.getFingerprints(index);
+            slot = slot == 0 ? UnitFile.getFirstSlot(request.getPartition()) : slot;
+            try (UnitFile file = new UnitFile(resolvePath(request.getKey(), fingerprint))) {
+                while (slot != 0) {
                     if (byteCount >= PAGE_BYTES) {
-                        return response.setHasMore(true)
-                                .setNextUnit(unit)
-                                .setNextBlock(skippedCount)
-                                .build();
+                        return response.setNextIndex(index).setNextSlot(slot).build();
                     }
+                    UnitFile.Entry entry = file.readEntry(slot);
+                    readCount.increment();
+                    if (entry.length() > 0) {
+                        readCount.increment();
+                        response.addBlocks(Block.newBuilder()
+                                .setUnitIndex(index)
+                                .setRows(UnsafeByteOperations.unsafeWrap(file.readData(entry)))
+                                .setChecksum(entry.checksum()));
+                    }
+                    byteCount += entry.length();
+                    slot = entry.nextSlot();
                 }
-            } catch (ClosedByInterruptException e) {
-                throw new UncheckedIOException(e);
             } catch (IOException e) {
-                files.deleteByPrefix(name);
+                if (Thread.currentThread().isInterrupted()) {
+                    throw new UncheckedIOException(e);
+                }
+                deleteUnit(request.getKey(), fingerprint);
                 throw new SkyshardException(
-                        ErrorCode.CORRUPT_DATA, "cannot read the shuffle file " + name + ": " + e, e);
+                        ErrorCode.CORRUPT_DATA,
+                        "cannot read the shuffle file " + getName(request.getKey(), fingerprint) + ": " + e,
+                        e);
             }
         }
         return response.build();
     }
 
-    private static String getName(PhaseKey key, int unit) {
-        return getPhasePrefix(key) + "/" + unit;
+    private static String getName(PhaseKey key, long fingerprint) {
+        return getPhasePrefix(key) + "/" + HexFormat.of().toHexDigits(fingerprint);
     }
 
     private static String getPhasePrefix(PhaseKey key) {
-        return getStagingPrefix(key.getDirectory()) + "/"
-                + key.getPhase().name().toLowerCase(Locale.ROOT);
+        return getUnitsPrefix(key.getRelease()) + "/" + key.getPhase().name().toLowerCase(Locale.ROOT);
     }
 }

@@ -15,16 +15,12 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.ExecutionContext;
-import org.skyshard.ingest.shuffle.RowRoutes;
-import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.ingest.proto.Phase;
 import org.skyshard.storage.ChunkWriter;
 import org.skyshard.storage.IdKeys;
 import org.skyshard.storage.RowLocation;
 
-/**
- * WRITE_CHUNKS for loaded rows: sorts one partitioned table's rows of a chunk and those of its children, and shuffles
- * blocks of (key, chunk, row) by index shard.
- */
+/** WRITE_CHUNKS for loaded rows: sorts one partitioned table's rows of a chunk, and those of its children. */
 final class ChunkAssembler {
     private final LoadPhase phase;
     private final int chunk;
@@ -45,30 +41,31 @@ final class ChunkAssembler {
         this.context = context;
     }
 
-    void writeTables(UnitFileWriter output) {
+    /** Returns the ID index entries: the key, the chunk and the row. */
+    Batch writeTables() {
         TableSchema schema = phase.getTable(table);
-        try (StableSorter sorter = sortByPosition(table)) {
+        try (StableSorter sorter = sortByPosition(chunk)) {
             writer.writeTable(
                     schema.name(),
                     sorter.finish(rows ->
                             addIds(parents, rows.getColumn(schema.idColumn()), IntStream.range(0, rows.rowCount()))));
         }
-        try (StableSorter sorter = sortByPosition(phase.getOverlapTable(table))) {
+        try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
         }
         for (int child : phase.findChildren(table)) {
             writeChildren(child);
         }
-        writeIndexEntries(output);
+        return createIndexEntries();
     }
 
-    private StableSorter sortByPosition(int shuffledTable) {
+    private StableSorter sortByPosition(int partition) {
         TableSchema schema = phase.getTable(table);
         StableSorter sorter = new StableSorter(schema, DataType.BIGINT, context);
-        phase.getInput().readPartition(RowRoutes.getPartition(shuffledTable, chunk), (sequence, rows) -> {
+        phase.readTablePartition(Phase.ROUTE_ROWS, table, partition, (unit, rows) -> {
             long[] indexes = new long[rows.rowCount()];
             Arrays.setAll(indexes, Positions.getPositions(schema, rows)::getIndex);
-            sorter.add(sequence, rows, new LongColumn(indexes, null), null);
+            sorter.add(unit, rows, new LongColumn(indexes, null), null);
         });
         return sorter;
     }
@@ -79,7 +76,7 @@ final class ChunkAssembler {
         try (StableSorter children = new StableSorter(schema, DataType.INTEGER, context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
-            phase.getInput().readPartition(RowRoutes.getPartition(child, chunk), (sequence, rows) -> {
+            phase.readTablePartition(Phase.ROUTE_ROWS, child, chunk, (unit, rows) -> {
                 ColumnVector ids = rows.getColumn(schema.idColumn());
                 int[] parentRows = new int[rows.rowCount()];
                 IntArrayList childRows = new IntArrayList(rows.rowCount());
@@ -93,9 +90,9 @@ final class ChunkAssembler {
                         offsets[parentRows[row] + 1]++;
                     }
                 }
-                children.add(sequence, rows, new IntColumn(parentRows, null), orphanRows.isEmpty() ? null : childRows);
+                children.add(unit, rows, new IntColumn(parentRows, null), orphanRows.isEmpty() ? null : childRows);
                 if (!orphanRows.isEmpty()) {
-                    orphans.add(sequence, rows, ids, orphanRows);
+                    orphans.add(unit, rows, ids, orphanRows);
                     addIds(unknownParents, ids, orphanRows.intStream().filter(row -> !ids.isNull(row)));
                 }
             });
@@ -116,29 +113,21 @@ final class ChunkAssembler {
         });
     }
 
-    private void writeIndexEntries(UnitFileWriter output) {
+    private Batch createIndexEntries() {
         int entryCount = indexKeys.size();
         int[] chunks = new int[entryCount];
         int[] rows = new int[entryCount];
-        RowRoutes routes = new RowRoutes(table);
+
         for (int entry = 0; entry < entryCount; entry++) {
             chunks[entry] = chunk;
             rows[entry] = entry < parents.getSize() ? entry : RowLocation.ORPHANS;
-            routes.add(
-                    entry,
-                    IdKeys.getShard(
-                            indexKeys.getLong(entry),
-                            phase.getContext().getTables(table).getIndexShardCount()));
         }
-        output.writeRows(
-                0,
-                new Batch(
-                        entryCount,
-                        List.of(
-                                new LongColumn(indexKeys.elements(), null),
-                                new IntColumn(chunks, null),
-                                new IntColumn(rows, null))),
-                routes);
+        return new Batch(
+                entryCount,
+                List.of(
+                        new LongColumn(indexKeys.elements(), null),
+                        new IntColumn(chunks, null),
+                        new IntColumn(rows, null)));
     }
 
     private static BatchSource concatenate(BatchSource first, BatchSource second) {

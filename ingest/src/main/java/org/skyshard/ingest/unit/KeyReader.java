@@ -1,99 +1,107 @@
 package org.skyshard.ingest.unit;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.ExecutionContext;
-import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.partition.ChunkPlanner;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.shuffle.RowRoutes;
+import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.IdKeys;
 
 /**
- * READ_KEYS: reads only a split's IDs and positions, and shuffles them by ID. The columns of its blocks are the ID, the
- * HEALPix index and a number. For a partitioned table the number is the row within the segment. A child table has one
- * row for each distinct parent ID of a segment, with the index of the first child and the number of children.
+ * READ_KEYS: reads only a unit's IDs and positions, and shuffles rows of (ID, HEALPix cell, number) by ID. For a
+ * partitioned table the number is the row's source. A child table has one row for each {@link ParentRuns run}, with the
+ * cell of its first child and its length. The length is negative for the continuation of a run.
  */
 final class KeyReader {
+    /** A child's cell only places it if its parent is unknown, so 7 arcminutes are precise enough. */
+    static final int CHILD_CELL_ORDER = 9;
+
+    static final long NO_CHILD_CELL = Healpix.getCellCount(CHILD_CELL_ORDER);
+
     private final LoadPhase phase;
-    private final InputSplit split;
-    private final UnitFileWriter output;
+    private final UnitRequest unit;
     private final TableSchema keys;
     private final PositionSampler sampler;
+    private final ParentRuns runs = new ParentRuns();
 
-    KeyReader(LoadPhase phase, InputSplit split, UnitFileWriter output) {
+    KeyReader(LoadPhase phase, UnitRequest unit) {
         this.phase = phase;
-        this.split = split;
-        this.output = output;
-        keys = projectKeys(phase.getTable(split.getTable()));
+        this.unit = unit;
+        keys = projectKeys(phase.getTable(unit.getTable()));
         sampler = new PositionSampler(phase);
     }
 
-    UnitResult readKeys(ExecutionContext context) {
-        SegmentReader.readSegments(
-                phase,
-                split,
-                keys,
-                context,
-                keys.kind() == TableKind.PARTITIONED ? this::writeParentKeys : this::writeChildKeys);
+    UnitResult readKeys(UnitFileWriter output, ExecutionContext context) throws IOException {
+        List<DataType> types = List.of(keys.columns().getFirst().type(), DataType.BIGINT, DataType.BIGINT);
+        try (RowPartitioner partitioner =
+                phase.createPartitioner(types, InputSplits.countRows(unit), output, context)) {
+            InputReader.readRows(unit, keys, context, (firstSource, rows) -> {
+                Batch keyRows = keys.kind() == TableKind.PARTITIONED
+                        ? createParentKeys(firstSource, rows)
+                        : createChildKeys(firstSource, rows);
+                int[] partitions = new int[keyRows.rowCount()];
+                Arrays.setAll(partitions, row -> phase.getIdPartition(keyRows.getColumn(0), row));
+                partitioner.addRows(keyRows, partitions);
+            });
+            partitioner.finish();
+        }
         return sampler.createResult();
     }
 
-    private void writeParentKeys(int segment, Batch rows) {
-        long[] indexes = new long[rows.rowCount()];
-        Arrays.setAll(indexes, Positions.getPositions(keys, rows)::getIndex);
-        writeKeys(
-                segment,
+    private Batch createParentKeys(long firstSource, Batch rows) {
+        Positions positions = Positions.getPositions(keys, rows);
+        long[] cells = new long[rows.rowCount()];
+        Arrays.setAll(cells, row -> getCell(positions.getIndex(row), ChunkPlanner.MAXIMUM_ORDER));
+        long[] sources =
+                LongStream.range(firstSource, firstSource + rows.rowCount()).toArray();
+        return new Batch(
                 rows.rowCount(),
-                rows.getColumn(0),
-                indexes,
-                IntStream.range(0, rows.rowCount()).toArray());
+                List.of(rows.getColumn(0), new LongColumn(cells, null), new LongColumn(sources, null)));
     }
 
-    private void writeChildKeys(int segment, Batch rows) {
+    private Batch createChildKeys(long firstSource, Batch rows) {
         ColumnVector ids = rows.getColumn(0);
         Positions positions = Positions.getPositions(keys, rows);
-        double rowBytes = phase.getContext().getTables(split.getTable()).getRowBytes();
-        IdTable parents = new IdTable();
-        IntArrayList firstRows = new IntArrayList();
-        int[] childCounts = new int[rows.rowCount()];
-        for (int row = 0; row < rows.rowCount(); row++) {
-            if (ids.isNull(row)) {
-                sampler.add(
-                        SegmentReader.getSource(segment, row), positions.getUnattachedIndex(segment, row), rowBytes);
-            } else if (childCounts[parents.add(ids, row)]++ == 0) {
-                firstRows.add(row);
+        long rowBytes = phase.getContext().getTables(unit.getTable()).getRowBytes();
+        IntArrayList starts = new IntArrayList(rows.rowCount());
+        long[] cells = new long[rows.rowCount()];
+        long[] lengths = new long[rows.rowCount()];
+        runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
+            if (ids.isNull(start)) {
+                sampler.add(firstSource + start, positions.getUnattachedIndex(firstSource, start), rowBytes);
+            } else {
+                long index = isContinued ? Positions.NO_INDEX : positions.getIndex(start);
+                cells[starts.size()] = Math.min(getCell(index, CHILD_CELL_ORDER), NO_CHILD_CELL);
+                lengths[starts.size()] = isContinued ? start - end : end - start;
+                starts.add(start);
             }
-        }
-        writeKeys(
-                segment,
-                firstRows.size(),
-                Vectors.gather(ids, firstRows.elements(), firstRows.size()),
-                firstRows.intStream().mapToLong(positions::getIndex).toArray(),
-                childCounts);
+        });
+        return new Batch(
+                starts.size(),
+                List.of(
+                        Vectors.gather(ids, starts.elements(), starts.size()),
+                        new LongColumn(cells, null),
+                        new LongColumn(lengths, null)));
     }
 
-    private void writeKeys(int segment, int rowCount, ColumnVector ids, long[] indexes, int[] numbers) {
-        RowRoutes routes = new RowRoutes(split.getTable());
-        for (int row = 0; row < rowCount; row++) {
-            routes.add(
-                    row,
-                    IdKeys.getShard(IdKeys.getKey(ids, row), phase.getContext().getIdPartitionCount()));
-        }
-        output.writeRows(
-                segment,
-                new Batch(rowCount, List.of(ids, new LongColumn(indexes, null), new IntColumn(numbers, null))),
-                routes);
+    private static long getCell(long index, int order) {
+        return index >>> 2 * (Healpix.MAX_ORDER - order);
     }
 
     private static TableSchema projectKeys(TableSchema table) {

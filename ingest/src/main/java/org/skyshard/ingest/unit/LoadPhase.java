@@ -1,14 +1,24 @@
 package org.skyshard.ingest.unit;
 
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.generator.CatalogGenerator;
 import org.skyshard.ingest.partition.ChunkMap;
+import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
+import org.skyshard.ingest.proto.TablePlan;
+import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.ShuffleReader;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.IdKeys;
 import org.skyshard.storage.TableEntries;
 
 /** A phase's context on one worker, shared by its units. Thread-safe. */
@@ -50,9 +60,56 @@ public final class LoadPhase {
                 .toArray();
     }
 
-    /** Returns the number under which a partitioned table's overlap rows are shuffled. */
-    int getOverlapTable(int table) {
-        return tables.size() + table;
+    int[] findPartitionedTables() {
+        return IntStream.range(0, tables.size())
+                .filter(table -> tables.get(table).kind() == TableKind.PARTITIONED)
+                .toArray();
+    }
+
+    /** Returns the unit of CHECK_IDS and ASSIGN_CHUNKS for the first ID partition of a partitioned table. */
+    int getFirstIdUnit(String table) {
+        return context.getIdPartitionCount()
+                * (int) Arrays.stream(findPartitionedTables())
+                        .takeWhile(other -> !tables.get(other).name().equals(table))
+                        .count();
+    }
+
+    int getIdPartition(ColumnVector ids, int row) {
+        return IdKeys.getShard(IdKeys.getKey(ids, row), context.getIdPartitionCount());
+    }
+
+    int countShardsBefore(int table) {
+        return context.getTablesList().subList(0, table).stream()
+                .mapToInt(TablePlan::getIndexShardCount)
+                .sum();
+    }
+
+    /** Returns the number of partitions in the output of each unit. */
+    int countOutputPartitions() {
+        return switch (context.getKey().getPhase()) {
+            case READ_KEYS -> context.getIdPartitionCount();
+            case CHECK_IDS -> 1;
+            case ASSIGN_CHUNKS ->
+                context.getTablesList().stream()
+                        .mapToInt(TablePlan::getEndUnit)
+                        .max()
+                        .orElseThrow();
+            case ROUTE_ROWS -> RowRouter.getOverlapPartition(chunks, chunks.getChunkCount());
+            case WRITE_CHUNKS -> tables.size();
+            case GROUP_INDEX -> countShardsBefore(tables.size());
+            case INSPECT, WRITE_REPLICATED, WRITE_INDEX, PHASE_UNSPECIFIED, UNRECOGNIZED -> 0;
+        };
+    }
+
+    RowPartitioner createPartitioner(
+            List<DataType> types, long expectedRowCount, UnitFileWriter output, ExecutionContext resources) {
+        return new RowPartitioner(types, expectedRowCount, context.getBufferBytes(), output, resources);
+    }
+
+    /** Reads a partition of what READ_KEYS or ROUTE_ROWS wrote for one table. */
+    void readTablePartition(Phase phase, int table, int partition, ShuffleReader.BlockConsumer consumer) {
+        TablePlan plan = context.getTables(table);
+        input.readPartition(phase, plan.getFirstUnit(), plan.getEndUnit(), partition, consumer);
     }
 
     ChunkMap getChunks() {
@@ -63,7 +120,7 @@ public final class LoadPhase {
         return input;
     }
 
-    CatalogGenerator getGenerator() {
-        return generator.get();
+    RowSource createRowSource(ExecutionContext resources) {
+        return context.hasGenerator() ? new GeneratedRows(generator.get(), this) : new ShuffledRows(this, resources);
     }
 }

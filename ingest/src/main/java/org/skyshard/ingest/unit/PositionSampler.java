@@ -12,7 +12,7 @@ final class PositionSampler {
         sampleBytes = phase.getContext().getSampleBytes();
     }
 
-    void add(long key, long index, double bytes) {
+    void add(long key, long index, long bytes) {
         double dither = (HashCommon.murmurHash3(~key) >>> 11) * 0x1p-53;
         for (long count = (long) (bytes / sampleBytes + dither); count > 0; count--) {
             result.addPositionSamples(index);

@@ -43,9 +43,9 @@ record Positions(@Nullable ColumnVector ras, @Nullable ColumnVector decs) {
     }
 
     /** Returns where a child row with a NULL parent ID is stored. */
-    long getUnattachedIndex(int segment, int row) {
+    long getUnattachedIndex(long firstSource, int row) {
         long index = getIndex(row);
-        return index == NO_INDEX ? getArbitraryIndex(SegmentReader.getSource(segment, row)) : index;
+        return index == NO_INDEX ? getArbitraryIndex(firstSource + row) : index;
     }
 
     /** Moves a row's ra into [0, 360), in place. */

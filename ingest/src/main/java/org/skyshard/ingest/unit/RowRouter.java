@@ -1,85 +1,98 @@
 package org.skyshard.ingest.unit;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.partition.ChunkMap;
-import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.shuffle.RowRoutes;
+import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 
-/** ROUTE_ROWS: reads a split's whole rows and shuffles them by chunk, with copies for the overlap of nearby chunks. */
+/** ROUTE_ROWS: reads a unit's whole rows and shuffles them by chunk, with copies for the overlap of nearby chunks. */
 final class RowRouter {
     private final LoadPhase phase;
-    private final InputSplit split;
-    private final UnitFileWriter output;
+    private final UnitRequest unit;
     private final TableSchema table;
     private final ChunkMap chunks;
+    private final ParentRuns runs = new ParentRuns();
+    private int runChunk;
 
-    RowRouter(LoadPhase phase, InputSplit split, UnitFileWriter output) {
+    RowRouter(LoadPhase phase, UnitRequest unit) {
         this.phase = phase;
-        this.split = split;
-        this.output = output;
-        table = phase.getTable(split.getTable());
+        this.unit = unit;
+        table = phase.getTable(unit.getTable());
         chunks = phase.getChunks();
     }
 
-    UnitResult routeRows(ExecutionContext context) {
-        SegmentReader.readSegments(
-                phase,
-                split,
-                table,
-                context,
-                table.kind() == TableKind.PARTITIONED ? this::routeParents : this::routeChildren);
+    /** A chunk's own rows are in the partition that has its number. */
+    static int getOverlapPartition(ChunkMap chunks, int chunk) {
+        return chunks.getChunkCount() + chunk;
+    }
+
+    UnitResult routeRows(UnitFileWriter output, ExecutionContext context) throws IOException {
+        try (RowPartitioner partitioner = phase.createPartitioner(
+                ColumnTypes.getTypes(table.columns()), InputSplits.countRows(unit), output, context)) {
+            if (table.kind() == TableKind.PARTITIONED) {
+                InputReader.readRows(unit, table, context, (_, rows) -> routeParents(rows, partitioner));
+            } else {
+                try (Arena arena = Arena.ofConfined()) {
+                    ParentChunks parents = new ParentChunks(phase, unit, context, arena);
+                    InputReader.readRows(
+                            unit,
+                            table,
+                            context,
+                            (firstSource, rows) ->
+                                    partitioner.addRows(rows, findChildChunks(firstSource, rows, parents)));
+                }
+            }
+            partitioner.finish();
+        }
         return UnitResult.getDefaultInstance();
     }
 
-    private void routeParents(int segment, Batch rows) {
+    private void routeParents(Batch rows, RowPartitioner partitioner) {
         Positions positions = Positions.getPositions(table, rows);
-        RowRoutes routes = new RowRoutes(split.getTable());
-        RowRoutes overlapRoutes = new RowRoutes(phase.getOverlapTable(split.getTable()));
         double margin = phase.getContext().getOverlapDegrees();
-        IntStream.range(0, rows.rowCount()).forEach(row -> {
+        IntArrayList overlapRows = new IntArrayList();
+        IntArrayList overlapPartitions = new IntArrayList();
+        int[] rowChunks = new int[rows.rowCount()];
+        Arrays.setAll(rowChunks, row -> {
             long index = positions.getIndex(row);
-            routes.add(row, chunks.findChunk(index));
-            chunks.visitOverlapChunks(
-                    positions.getRa(row), positions.getDec(row), index, margin, chunk -> overlapRoutes.add(row, chunk));
+            chunks.visitOverlapChunks(positions.getRa(row), positions.getDec(row), index, margin, chunk -> {
+                overlapRows.add(row);
+                overlapPartitions.add(getOverlapPartition(chunks, chunk));
+            });
+            return chunks.findChunk(index);
         });
-        output.writeRows(segment, rows, routes);
-        output.writeRows(segment, rows, overlapRoutes);
+        partitioner.addRows(rows, rowChunks);
+        if (!overlapRows.isEmpty()) {
+            partitioner.addRows(
+                    Batches.gather(rows, overlapRows.elements(), 0, overlapRows.size()), overlapPartitions.elements());
+        }
     }
 
-    private void routeChildren(int segment, Batch rows) {
-        IdTable parents = new IdTable();
-        IntArrayList parentChunks = new IntArrayList();
-        phase.getInput().readPartition(RowRoutes.getPartition(split.getTable(), segment), (_, block) -> {
-            long[] indexes = ((LongColumn) block.getColumn(1)).values();
-            for (int row = 0; row < block.rowCount(); row++) {
-                parents.add(block.getColumn(0), row);
-                parentChunks.add(chunks.findChunk(indexes[row]));
-            }
-        });
+    private int[] findChildChunks(long firstSource, Batch rows, ParentChunks parents) {
         ColumnVector ids = rows.getColumn(table.idColumn());
         Positions positions = Positions.getPositions(table, rows);
-        RowRoutes routes = new RowRoutes(split.getTable());
-        for (int row = 0; row < rows.rowCount(); row++) {
-            int parent = parents.find(ids, row);
-            if (parent == IdTable.ABSENT && !ids.isNull(row)) {
-                throw InputSplits.getFile(split).createError("the file changed during the load");
+        int[] rowChunks = new int[rows.rowCount()];
+        runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
+            if (ids.isNull(start)) {
+                runChunk = chunks.findChunk(positions.getUnattachedIndex(firstSource, start));
+            } else if (!isContinued) {
+                runChunk = parents.takeChunk(ids, start);
             }
-            routes.add(
-                    row,
-                    parent == IdTable.ABSENT
-                            ? chunks.findChunk(positions.getUnattachedIndex(segment, row))
-                            : parentChunks.getInt(parent));
-        }
-        output.writeRows(segment, rows, routes);
+            Arrays.fill(rowChunks, start, end, runChunk);
+        });
+        return rowChunks;
     }
 }

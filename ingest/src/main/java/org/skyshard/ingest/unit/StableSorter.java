@@ -23,6 +23,7 @@ import org.skyshard.plan.SortKey;
 final class StableSorter implements AutoCloseable {
     private final int columnCount;
     private final ExternalSorter sorter;
+    private long rowCount;
 
     /** NULL keys sort last. */
     StableSorter(TableSchema table, DataType keyType, ExecutionContext context) {
@@ -32,16 +33,17 @@ final class StableSorter implements AutoCloseable {
         sorter = new ExternalSorter(types, List.of(createKey(columnCount), createKey(columnCount + 1)), context);
     }
 
-    /** Returns the input order of a block's rows. */
-    private static LongColumn createSequences(long blockSequence, int rowCount) {
-        return new LongColumn(
-                LongStream.range(blockSequence, blockSequence + rowCount).toArray(), null);
-    }
-
-    /** Adds all rows, or only {@code selectedRows}. */
-    void add(long blockSequence, Batch rows, ColumnVector keys, @Nullable IntArrayList selectedRows) {
+    /** Adds all rows, or only {@code selectedRows}. Each input unit's rows must be added in order. */
+    void add(int unit, Batch rows, ColumnVector keys, @Nullable IntArrayList selectedRows) {
         List<ColumnVector> columns = new ArrayList<>(rows.columns());
-        columns.addAll(List.of(keys, createSequences(blockSequence, rows.rowCount())));
+        long firstSequence = (long) unit << Integer.SIZE | rowCount;
+        rowCount += rows.rowCount();
+        columns.addAll(List.of(
+                keys,
+                new LongColumn(
+                        LongStream.range(firstSequence, firstSequence + rows.rowCount())
+                                .toArray(),
+                        null)));
         Batch batch = new Batch(rows.rowCount(), columns);
         sorter.add(new PlainRowBatch(
                 selectedRows == null ? batch : Batches.gather(batch, selectedRows.elements(), 0, selectedRows.size())));

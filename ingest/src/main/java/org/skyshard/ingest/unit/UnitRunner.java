@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
@@ -17,7 +18,6 @@ import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.PhaseContext;
-import org.skyshard.ingest.proto.PhaseKey;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
@@ -50,34 +50,46 @@ public final class UnitRunner {
         files = runtime.getFileStore();
     }
 
+    /** Returns null unless the unit has finished here and its release files are intact. */
+    public @Nullable UnitResult findResult(PhaseContext context, UnitRequest request) {
+        UnitResult stored = store.findResult(context.getKey(), request.getFingerprint());
+        if (stored == null
+                || !getReleaseFiles(context, stored).stream()
+                        .allMatch(file -> isIntact(file, context.getVerifyChecksums()))) {
+            return null;
+        }
+        countReuse();
+        return stored;
+    }
+
+    public void countReuse() {
+        runtime.getCounters().getCounter("ingest_units_reused").increment();
+    }
+
     /** The unit's release files are checksummed and made durable later, when the release is staged. */
     public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException {
-        PhaseKey key = phase.getContext().getKey();
-        UnitResult stored = store.findResult(key, request.getUnit());
-        if (stored != null
-                && getReleaseFiles(key, stored).stream()
-                        .allMatch(file -> isIntact(file, phase.getContext().getVerifyChecksums()))) {
-            runtime.getCounters().getCounter("ingest_units_reused").increment();
-            return stored;
-        }
-        try (UnitResources resources = new UnitResources(new MemoryBudget(sortBytes, null), files);
-                UnitFileWriter output = store.createWriter(key, request.getUnit())) {
+        try (UnitResources resources = new UnitResources(new MemoryBudget(sortBytes, null), files)) {
             resources.reserveDisk(0);
-            UnitResult result = computeResult(phase, request, resources, output);
-            List<FileInfo> releaseFiles = getReleaseFiles(key, result);
+            Path outputPath = resources.createSpillFile();
+            UnitResult result;
+            try (UnitFileWriter output = new UnitFileWriter(outputPath, phase.countOutputPartitions())) {
+                result = computeResult(phase, request, resources, output);
+                output.finish(result);
+            }
+            List<FileInfo> releaseFiles = getReleaseFiles(phase.getContext(), result);
             boolean isLarge =
                     releaseFiles.stream().mapToLong(FileInfo::sizeBytes).sum() >= EARLY_SYNC_BYTES;
             for (FileInfo file : releaseFiles) {
                 resources.checkCancelled();
-                Path path = files.resolvePath(file.name());
-                Files.createDirectories(path.getParent());
+
                 Path temporaryPath = resources.getDirectory().resolve(file.name());
                 if (isLarge) {
                     LocalFileStore.syncPath(temporaryPath);
                 }
-                Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+                moveFile(temporaryPath, files.resolvePath(file.name()));
             }
-            output.commit(result);
+            resources.checkCancelled();
+            moveFile(outputPath, store.resolvePath(phase.getContext().getKey(), request.getFingerprint()));
             runtime.getCounters().getCounter("ingest_units_run").increment();
             return result;
         }
@@ -88,7 +100,7 @@ public final class UnitRunner {
         NodeInfo localNode = runtime.getLocalNode();
         for (Peer replica : request.getReplicasList()) {
             if (!replica.getId().equals(localNode.id())) {
-                for (FileInfo file : getReleaseFiles(context.getKey(), result)) {
+                for (FileInfo file : getReleaseFiles(context, result)) {
                     NodeInfo target = Peers.toNodeInfo(replica);
                     if (!runtime.getRemoteFiles().verifyFile(target, file, context.getVerifyChecksums())) {
                         runtime.getRemoteFiles().copyFile(target, file, List.of(localNode));
@@ -98,16 +110,22 @@ public final class UnitRunner {
         }
     }
 
+    private static void moveFile(Path source, Path target) throws IOException {
+        Files.createDirectories(target.getParent());
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
     private static UnitResult computeResult(
-            LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) {
+            LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) throws IOException {
         return switch (phase.getContext().getKey().getPhase()) {
             case INSPECT ->
-                InputSplits.inspectFile(
-                        request.getSplits(0),
-                        phase.getTable(request.getSplits(0).getTable()).columns());
-            case READ_KEYS -> new KeyReader(phase, request.getSplits(0), output).readKeys(resources);
-            case RESOLVE_KEYS -> new KeyResolver(phase, request.getTable(), request.getPartition()).resolveKeys(output);
-            case ROUTE_ROWS -> new RowRouter(phase, request.getSplits(0), output).routeRows(resources);
+                InputSplits.inspectFiles(
+                        request, phase.getTable(request.getTable()).columns());
+            case READ_KEYS -> new KeyReader(phase, request).readKeys(output, resources);
+            case CHECK_IDS -> new IdChecker(phase, request, resources).checkIds(output);
+            case ASSIGN_CHUNKS -> ParentChunks.assignChunks(phase, request, output);
+            case ROUTE_ROWS -> new RowRouter(phase, request).routeRows(output, resources);
+            case GROUP_INDEX -> new ShuffledRows(phase, resources).groupIndexEntries(request, output);
             case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
             case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();
             case WRITE_REPLICATED -> new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();
@@ -123,10 +141,10 @@ public final class UnitRunner {
                 && (!verifyChecksum || files.computeFileInfo(file.name()).equals(file));
     }
 
-    private static List<FileInfo> getReleaseFiles(PhaseKey key, UnitResult result) {
+    private static List<FileInfo> getReleaseFiles(PhaseContext context, UnitResult result) {
         List<StoredFile> stored = result.hasFile()
-                ? List.of(ReleaseFiles.toStoredFile(key.getDirectory(), result.getFile()))
-                : ChunkWriter.listFiles(key.getDirectory(), result.getChunk());
+                ? List.of(ReleaseFiles.toStoredFile(context.getDirectory(), result.getFile()))
+                : ChunkWriter.listFiles(context.getDirectory(), result.getChunk());
         return stored.stream()
                 .map(file -> new FileInfo(file.name(), file.size(), file.checksum()))
                 .toList();

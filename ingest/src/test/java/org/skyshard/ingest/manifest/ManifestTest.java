@@ -18,8 +18,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.ColumnTypes;
-import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFile;
 
 class ManifestTest {
@@ -132,8 +132,13 @@ class ManifestTest {
                 manifest,
                 manifest.tables().stream()
                         .map(table -> table.files().stream()
-                                .map(file -> InputSplits.toLayout(InputSplits.inspectFile(
-                                        InputSplits.describeFile(0, file), HivePartitions.findColumns(table.files()))))
+                                .map(file -> InputSplits.toLayout(InputSplits.inspectFiles(
+                                                UnitRequest.newBuilder()
+                                                        .addSplits(InputSplits.describeFile(0, file))
+                                                        .build(),
+                                                List.of())
+                                        .getFiles(0)
+                                        .getColumns()))
                                 .toList())
                         .toList());
     }

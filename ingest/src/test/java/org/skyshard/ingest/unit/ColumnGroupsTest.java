@@ -17,6 +17,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.MemoryBudget;
 import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
 import org.skyshard.ingest.reader.TableFile;
@@ -40,8 +41,16 @@ class ColumnGroupsTest {
         TableFiles.read(file, split, layout.columns(), batch -> expected.addAll(Batches.toRows(batch)));
         try (UnitResources resources = new UnitResources(
                 new MemoryBudget(split.estimateColumnMemory(), null), new LocalFileStore(directory, 0))) {
-            InputSplit input = InputSplits.inspectFile(InputSplits.describeFile(0, file), List.of())
-                    .getSplits(0);
+            InputSplit described = InputSplits.describeFile(0, file);
+            InputSplit input = described.toBuilder()
+                    .mergeFrom(InputSplits.inspectFiles(
+                                    UnitRequest.newBuilder()
+                                            .addSplits(described)
+                                            .build(),
+                                    List.of())
+                            .getFiles(0)
+                            .getSplits(0))
+                    .build();
             ColumnGroups.readSplit(input, layout.columns(), resources, batch -> {
                 assertThat(resources.getDirectory()).isNotEmptyDirectory();
                 actual.addAll(Batches.toRows(batch));

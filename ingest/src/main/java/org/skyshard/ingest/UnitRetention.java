@@ -1,0 +1,85 @@
+package org.skyshard.ingest;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.ingest.shuffle.UnitStore;
+
+/**
+ * Decides how long a worker keeps the units of a load. They are needed while a marker exists in the release's directory,
+ * which the worker deletes when the release is staged or dropped, even if it was down at the time. After invalid input
+ * they are retained for a corrected load, until {@link #RETENTION} has passed or another release is loaded. Thread-safe.
+ */
+final class UnitRetention {
+    private static final Duration RETENTION = Duration.ofDays(3);
+    private static final String MARKER = "/.loading";
+
+    /** Holds the name of the release's directory. */
+    private static final String OWNER = "/owner";
+
+    private static final String RETAINED = "/retained";
+
+    /** Where version 0.1.0 kept its units, which are not reused. */
+    private static final String VERSION_1_UNITS = "/.staging";
+
+    private final FileStore files;
+    private final Consumer<String> expiryListener;
+
+    /** {@code expiryListener} receives a release's name before its units are deleted. */
+    UnitRetention(FileStore files, Consumer<String> expiryListener) {
+        this.files = files;
+        this.expiryListener = expiryListener;
+    }
+
+    synchronized void registerLoad(String release, String directory) {
+        if (!directory.equals(readOwner(release)) || !files.containsFile(directory + MARKER)) {
+            files.deleteByPrefix(directory + VERSION_1_UNITS);
+            files.writeFile(directory + MARKER, new byte[0]);
+            files.writeFile(UnitStore.getPrefix(release) + OWNER, directory.getBytes(StandardCharsets.UTF_8));
+            files.listDirectory(UnitStore.ROOT).forEach(other -> setRetained(other, false));
+        }
+    }
+
+    /** Returns the previous value. */
+    synchronized boolean setRetained(String release, boolean isRetained) {
+        String name = UnitStore.getPrefix(release) + RETAINED;
+        boolean wasRetained = files.containsFile(name);
+        if (isRetained) {
+            files.writeFile(name, new byte[0]);
+        } else {
+            files.deleteByPrefix(name);
+        }
+        return wasRetained;
+    }
+
+    synchronized void deleteExpiredUnits() {
+        for (String release : files.listDirectory(UnitStore.ROOT)) {
+            String owner = readOwner(release);
+            Instant retainedAt = Instant.ofEpochMilli(files.resolvePath(UnitStore.getPrefix(release) + RETAINED)
+                    .toFile()
+                    .lastModified());
+            if ((owner == null || !files.containsFile(owner + MARKER))
+                    && retainedAt.plus(RETENTION).isBefore(Instant.now())) {
+                expiryListener.accept(release);
+                files.deleteByPrefix(UnitStore.getPrefix(release));
+            }
+        }
+    }
+
+    private @Nullable String readOwner(String release) {
+        try {
+            return Files.readString(files.resolvePath(UnitStore.getPrefix(release) + OWNER));
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.skyshard.ingest.unit;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.ingest.partition.ChunkPlanner;
+import org.skyshard.ingest.proto.DuplicateId;
+import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.IdKeys;
+
+/**
+ * CHECK_IDS: joins the keys of one ID partition of a partitioned table and its children. It finds duplicate IDs, samples
+ * the bytes at each position, and writes every (ID, HEALPix index). An unknown parent gets the least index among its
+ * children, so they stay together and usually near their own positions.
+ */
+final class IdChecker {
+    /** The heap for each ID, with hash table slack. */
+    private static final int BYTES_PER_ID = 64;
+
+    private final LoadPhase phase;
+    private final int table;
+    private final int partition;
+    private final long maximumUnknownParentCount;
+    private final IdTable ids = new IdTable();
+
+    /** These are indexed by the numbers of {@link #ids}; parents precede unknown parents. */
+    private final ColumnBuilder idValues;
+
+    private final LongArrayList indexes = new LongArrayList();
+    private final LongArrayList byteCounts = new LongArrayList();
+    private final LongArrayList parentSources = new LongArrayList();
+    private long attachedRowCount;
+    private @Nullable DuplicateId duplicate;
+
+    IdChecker(LoadPhase phase, UnitRequest unit, ExecutionContext context) {
+        this.phase = phase;
+        table = unit.getTable();
+        partition = unit.getPartition();
+        maximumUnknownParentCount = 2 * context.getMemory().getLimitBytes() / BYTES_PER_ID;
+        TableSchema schema = phase.getTable(table);
+        idValues = ColumnBuilder.create(
+                schema.columns().get(schema.idColumn()).type() == DataType.VARCHAR
+                        ? DataType.VARCHAR
+                        : DataType.BIGINT);
+    }
+
+    UnitResult checkIds(UnitFileWriter output) {
+        phase.readTablePartition(Phase.READ_KEYS, table, partition, (_, rows) -> addParents(rows));
+        if (duplicate != null) {
+            return UnitResult.newBuilder().setDuplicate(duplicate).build();
+        }
+        int[] children = phase.findChildren(table);
+        for (int child : children) {
+            phase.readTablePartition(Phase.READ_KEYS, child, partition, (_, rows) -> addChildren(child, rows));
+        }
+        ColumnVector values = idValues.getVector();
+        PositionSampler sampler = new PositionSampler(phase);
+        long digest = 0;
+        for (int number = 0; number < indexes.size(); number++) {
+            long key = IdKeys.getKey(values, number);
+            if (indexes.getLong(number) == Positions.NO_INDEX) {
+                indexes.set(number, Positions.getArbitraryIndex(key));
+            }
+            sampler.add(key, indexes.getLong(number), byteCounts.getLong(number));
+            digest += HashCommon.murmurHash3(key + HashCommon.murmurHash3(~indexes.getLong(number)));
+        }
+        if (children.length > 0) {
+            output.writeRows(0, new Batch(indexes.size(), List.of(values, new LongColumn(indexes.elements(), null))));
+        }
+        return sampler.createResult().toBuilder()
+                .setPositionDigest(digest)
+                .setAttachedRowCount(attachedRowCount)
+                .build();
+    }
+
+    private void addParents(Batch rows) {
+        long[] cells = ((LongColumn) rows.getColumn(1)).values();
+        long[] sources = ((LongColumn) rows.getColumn(2)).values();
+        long rowBytes = phase.getContext().getTables(table).getRowBytes();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int number = addId(rows.getColumn(0), row, rowBytes);
+            if (number == parentSources.size()) {
+                parentSources.add(sources[row]);
+                indexes.set(number, Healpix.getFirstIndex(ChunkPlanner.MAXIMUM_ORDER, cells[row]));
+            } else if (duplicate == null) {
+                duplicate = DuplicateId.newBuilder()
+                        .setId(String.valueOf(rows.getColumn(0).getObject(row)))
+                        .setFirstSource(Math.min(sources[row], parentSources.getLong(number)))
+                        .setSecondSource(Math.max(sources[row], parentSources.getLong(number)))
+                        .build();
+            }
+        }
+    }
+
+    private void addChildren(int child, Batch rows) {
+        ColumnVector parentIds = rows.getColumn(0);
+        long[] cells = ((LongColumn) rows.getColumn(1)).values();
+        long[] lengths = ((LongColumn) rows.getColumn(2)).values();
+        long rowBytes = phase.getContext().getTables(child).getRowBytes();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int number = addId(parentIds, row, Math.abs(lengths[row]) * rowBytes);
+            if (number < parentSources.size()) {
+                attachedRowCount += Math.abs(lengths[row]);
+            } else if (cells[row] != KeyReader.NO_CHILD_CELL) {
+                indexes.set(
+                        number,
+                        Math.min(
+                                indexes.getLong(number),
+                                Healpix.getFirstIndex(KeyReader.CHILD_CELL_ORDER, cells[row])));
+            }
+        }
+        if (indexes.size() - parentSources.size() > maximumUnknownParentCount) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "table " + phase.getTable(child).name() + " has over "
+                            + maximumUnknownParentCount * phase.getContext().getIdPartitionCount()
+                            + " parent IDs that are not in table "
+                            + phase.getTable(table).name()
+                            + "; check parent_id_column, or give the workers more memory");
+        }
+    }
+
+    private int addId(ColumnVector column, int row, long byteCount) {
+        int number = ids.add(column, row);
+        if (number < indexes.size()) {
+            byteCounts.elements()[number] += byteCount;
+            return number;
+        }
+        if (column instanceof IntColumn integers) {
+            idValues.appendLong(integers.values()[row]);
+        } else {
+            idValues.appendRow(column, row);
+        }
+        indexes.add(Positions.NO_INDEX);
+        byteCounts.add(byteCount);
+        return number;
+    }
+}

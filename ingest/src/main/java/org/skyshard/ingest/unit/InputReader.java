@@ -1,0 +1,82 @@
+package org.skyshard.ingest.unit;
+
+import java.util.Objects;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.reader.TableFile;
+
+/** Reads the splits of a unit. IDs and positions are validated, and ra is normalized. For one thread. */
+final class InputReader {
+    interface RowConsumer {
+        /** The rows are valid only during the call. {@code firstSource} locates the first; see {@link InputSplits#getSource}. */
+        void acceptRows(long firstSource, Batch rows);
+    }
+
+    private final TableSchema table;
+    private final TableFile file;
+    private long fileRow;
+
+    private InputReader(TableSchema table, InputSplit split) {
+        this.table = table;
+        file = InputSplits.getFile(split);
+        fileRow = split.getFirstRow();
+    }
+
+    /** {@code table} is the unit's table, or a projection of it. */
+    static void readRows(UnitRequest unit, TableSchema table, ExecutionContext context, RowConsumer consumer) {
+        long unitRow = 0;
+        for (InputSplit split : unit.getSplitsList()) {
+            InputReader reader = new InputReader(table, split);
+            long fileSource = InputSplits.getSource(unit.getUnit(), unitRow) - split.getFirstRow();
+            InputSplits.checkUnchanged(split);
+            ColumnGroups.readSplit(split, table.columns(), context, rows -> {
+                context.checkCancelled();
+                reader.validateRows(rows);
+                consumer.acceptRows(fileSource + reader.fileRow, rows);
+                reader.fileRow += rows.rowCount();
+            });
+            InputSplits.checkUnchanged(split);
+            unitRow += split.getRowCount();
+        }
+    }
+
+    private void validateRows(Batch rows) {
+        if (table.raColumn() == TableSchema.NO_COLUMN) {
+            return;
+        }
+        boolean isRequired = table.kind() == TableKind.PARTITIONED;
+        Positions positions = Positions.getPositions(table, rows);
+        for (int row = 0; row < rows.rowCount(); row++) {
+            double ra = positions.getRa(row);
+            double dec = positions.getDec(row);
+            if (isRequired && rows.getColumn(table.idColumn()).isNull(row)) {
+                throw createError(row, table.idColumn(), "the ID is NULL");
+            }
+            if (Math.abs(ra) > 360 || isRequired && Double.isNaN(ra)) {
+                throw createPositionError(rows, row, table.raColumn(), 360);
+            }
+            if (Math.abs(dec) > 90 || isRequired && Double.isNaN(dec)) {
+                throw createPositionError(rows, row, table.decColumn(), 90);
+            }
+            if (ra < 0 || ra == 360) {
+                positions.normalizeRa(row);
+            }
+        }
+    }
+
+    private SkyshardException createPositionError(Batch rows, int row, int column, int limit) {
+        String value = Objects.toString(rows.getColumn(column).getObject(row), "NULL or NaN");
+        return createError(
+                row, column, "invalid position " + value + "; expected degrees from -" + limit + " to " + limit);
+    }
+
+    private SkyshardException createError(int row, int column, String problem) {
+        return file.createError(fileRow + row, table.columns().get(column).name(), problem);
+    }
+}

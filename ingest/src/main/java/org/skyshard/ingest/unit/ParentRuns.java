@@ -1,0 +1,34 @@
+package org.skyshard.ingest.unit;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
+
+/** Finds runs of consecutive child rows with one parent ID, whatever the batch boundaries are. For one thread. */
+final class ParentRuns {
+    interface RunVisitor {
+        /** The rows are {@code [start, end)} of the batch. {@code isContinued} if the run began in an earlier batch. */
+        void visitRun(int start, int end, boolean isContinued);
+    }
+
+    private @Nullable Object lastId;
+
+    /** Visits the runs of the next batch. A row with a NULL ID is a run by itself. */
+    void visitRuns(ColumnVector ids, int rowCount, RunVisitor visitor) {
+        for (int start = 0, end; start < rowCount; start = end) {
+            end = start + 1;
+            while (end < rowCount && hasEqualValues(ids, start, end) && !ids.isNull(start) && !ids.isNull(end)) {
+                end++;
+            }
+            visitor.visitRun(start, end, start == 0 && lastId != null && lastId.equals(ids.getObject(0)));
+        }
+        lastId = rowCount == 0 ? lastId : ids.getObject(rowCount - 1);
+    }
+
+    private static boolean hasEqualValues(ColumnVector ids, int left, int right) {
+        return ids instanceof LongColumn longs
+                ? longs.values()[left] == longs.values()[right]
+                : Objects.equals(ids.getObject(left), ids.getObject(right));
+    }
+}
