@@ -39,7 +39,7 @@ TIMESTAMP, even a declared one: 45322 is 2024 as a spreadsheet's serial date and
 | FITS, ECSV, Parquet | Astropy's `.mask` columns were applied only to Parquet scalars. | One `AstropyMasks` for all three. |
 
 The test omits what writers lose: STILTS drops the null value of arrays and reserves an integer's minimum, and astropy drops the
-masks of variable-length arrays in VOTables. It also omits `\"` in STILTS's ASCII format, which FastCSV refuses.
+masks of variable-length arrays in VOTables and reserves 63 in FITS byte arrays. It also omits `\"` in STILTS's ASCII format, which FastCSV refuses.
 
 ## Uploads on a full disk
 Every upload was copied to a temporary file, so a full disk refused all of them. Redirecting to a peer works only without

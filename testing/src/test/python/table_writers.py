@@ -127,7 +127,7 @@ def create_writers():
         Writer("astropy_basic", partial(write_astropy, format="ascii.basic"), lines),
         Writer("astropy_commented", partial(write_astropy, format="ascii.commented_header"), lines),
         Writer("astropy_ipac", partial(write_astropy, format="ascii.ipac"), lines, "bool|timestamp"),
-        Writer("astropy_fits", partial(write_astropy, format="fits"), fits + "|bool.*nullable"),
+        Writer("astropy_fits", partial(write_astropy, format="fits"), fits + "|(bool.*|uint8_fixed)_nullable"),
         Writer("astropy_fits_mask", partial(write_astropy, format="fits", **mask), fits),
         Writer("astropy_fits_qtable", partial(write_astropy, format="fits", table_class=QTable, **mask), fits),
         Writer("astropy_parquet", partial(write_astropy, format="parquet"), "variable_nullable", **times),

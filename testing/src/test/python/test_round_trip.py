@@ -1,6 +1,5 @@
 """Random tables from each writer must come back equal from the cluster at SKYSHARD_URL, by upload and by load."""
 
-import io
 import json
 import math
 import os
@@ -56,7 +55,9 @@ def find_differences(writer, columns, table_name, **request):
     response = requests.post(URL + "/tap/sync", params=query, timeout=120, **request)
     if not response.ok:
         return [response.text]
-    actual_columns = pyarrow.parquet.read_table(io.BytesIO(response.content)).to_pydict()
+    # Threads of pyarrow that hold a Python buffer can abort the interpreter at its exit.
+    result = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(response.content), pre_buffer=False)
+    actual_columns = result.read(use_threads=False).to_pydict()
     actual_columns.pop("col1", None)
     if list(actual_columns) != [column.name for column in columns]:
         return [f"column names differ: {set(actual_columns) ^ {column.name for column in columns}}"]

@@ -32,7 +32,6 @@ final class CsvHeaderDetector {
             .thenComparing(candidate -> candidate.problem() == null)
             .thenComparingLong(Candidate::matchingRowCount)
             .thenComparing(candidate -> !candidate.header().delimiter().isSpace())
-            .thenComparing(candidate -> candidate.header().delimiter() != Delimiter.SINGLE_SPACE)
             .thenComparingInt(Candidate::getFieldCount);
 
     private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|]");
@@ -222,8 +221,13 @@ final class CsvHeaderDetector {
         boolean isRectangular = candidate.matchingRowCount() == rows.size();
         if (delimiter == Delimiter.SINGLE_SPACE) {
             return isRectangular
+                    && names.fields().lastIndexOf("") <= 0
                     && candidate.problem() == null
-                    && rows.stream().anyMatch(row -> !row.getField(0).isEmpty());
+                    && (!names.getField(0).isEmpty()
+                            || rows.size() > 1
+                                    && rows.stream()
+                                            .skip(1)
+                                            .noneMatch(row -> row.getField(0).isEmpty()));
         }
         if (names.lineNumber() <= lineOffset) {
             return true;

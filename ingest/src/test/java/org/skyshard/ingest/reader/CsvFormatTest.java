@@ -98,6 +98,8 @@ class CsvFormatTest {
             `# id, ra~1 10.5` => [id, ra] [[1, 10.5]]
             `# name~NGC 224~NGC 598` => [name] [[NGC 224], [NGC 598]]
             a;b;c~1,5;inf;1e-7 => [a, b, c] [[1.5, Infinity, 1.0E-7]]
+            ` a b~0  1.5~1  2.5` => [col1, a, b] [[0, null, 1.5], [1, null, 2.5]]
+            ` a b~ 9 1.5~10  2` => [a, b] [[9, 1.5], [10, 2.0]]
             `# name~M31~M33` => [name] [[M31], [M33]]
             `# id ra dec` => [id, ra, dec] []
             `#  1 NUMBER Running number~#  2 FLUX Flux [count]~#  4 X~1 2.5 3.5 4` => [NUMBER, FLUX, FLUX_1, X] [[1, 2.5, 3.5, 4]]
