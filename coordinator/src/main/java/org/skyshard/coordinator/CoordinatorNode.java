@@ -12,13 +12,13 @@ import org.skyshard.coordinator.forwarding.QueryRouter;
 import org.skyshard.coordinator.job.JobManager;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.node.NodeHealth;
-import org.skyshard.coordinator.query.AdmissionQueue;
 import org.skyshard.coordinator.query.AttachedTables;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.SynchronousQueries;
 import org.skyshard.coordinator.release.ReleaseService;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
 
@@ -61,7 +61,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         "lease renewal",
                         localExecutor.getScopes().getLeaseDuration().dividedBy(8),
                         leases::renewAll),
-                new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitScans));
+                new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitRequests));
     }
 
     /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */

@@ -16,6 +16,7 @@ import org.skyshard.planner.binding.Field;
 import org.skyshard.planner.binding.QueryBinder;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.UnpartitionedWork;
 import org.skyshard.planner.physical.StagePlanner;
 import org.skyshard.planner.rewrite.Optimizer;
 import org.skyshard.planner.syntax.AdqlParser;
@@ -53,7 +54,11 @@ public final class Planner {
                     .optimize(query.relation(), query.getFieldColumns());
             QueryPlan plan = new StagePlanner(estimator, options, context.getWorkerCount(), binder.getOverlapDegrees())
                     .createPlan(relation);
-            return new PlannedQuery(plan, createResultColumns(query.fields()), statement.mode());
+            return new PlannedQuery(
+                    plan,
+                    createResultColumns(query.fields()),
+                    statement.mode(),
+                    Math.round(UnpartitionedWork.estimateRows(relation, estimator)));
         } catch (SqlErrors.TokenException e) {
             throw text.locateError(e);
         } catch (StackOverflowError e) {

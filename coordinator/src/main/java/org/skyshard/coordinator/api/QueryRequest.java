@@ -11,4 +11,9 @@ import org.skyshard.common.schema.AttachedTable;
  * @param rowLimit the greatest number of rows to return (MAXREC)
  * @param uploads tables named {@code TAP_UPLOAD.name}
  */
-public record QueryRequest(String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads) {}
+public record QueryRequest(
+        String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, RetryBudget retries) {
+    public QueryRequest(String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads) {
+        this(user, sql, rowLimit, uploads, new RetryBudget());
+    }
+}

@@ -29,8 +29,6 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     /** An older query keeps its progress, and moves only if it fails. */
     static final Duration MAXIMUM_RESTART_AGE = Duration.ofSeconds(5);
 
-    private static final int MAXIMUM_FORWARD_COUNT = 3;
-
     private final NodeRuntime runtime;
     private final QueryService localQueries;
     private final RouteSelector selector;
@@ -85,7 +83,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     /** After a peer has failed, the query waits here until it succeeds or the route is selected again. */
     private QueryResult routeQuery(QueryRequest request, boolean redirectable) {
         Route selected = route;
-        for (int forwardCount = 0; forwardCount < MAXIMUM_FORWARD_COUNT; forwardCount++) {
+        do {
             if (!isUsable(selected, redirectable)) {
                 LocalAttempt attempt = new LocalAttempt(redirectable);
                 attempts.add(attempt);
@@ -112,7 +110,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                 }
                 selected = Route.LOCAL;
             }
-        }
+        } while (request.retries().tryRestart());
         return localQueries.executeQuery(request);
     }
 

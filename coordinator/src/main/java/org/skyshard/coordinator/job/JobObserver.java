@@ -9,12 +9,12 @@ import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
-import org.skyshard.coordinator.query.AdmissionQueue;
 import org.skyshard.coordinator.query.ExecutionObserver;
 import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.query.QueryOutput;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.planner.PlannedQuery;
 

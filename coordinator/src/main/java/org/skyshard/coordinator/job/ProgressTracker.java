@@ -3,8 +3,8 @@ package org.skyshard.coordinator.job;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.coordinator.protocol.ProgressReport;
-import org.skyshard.coordinator.query.AdmissionQueue;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.UnitSets;
 
 /** The progress of a job on its owner, and the estimate of its remaining time. Thread-safe. */

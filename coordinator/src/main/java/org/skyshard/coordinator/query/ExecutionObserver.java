@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.Partial;
 
 /** Follows an execution on its driver thread. An exception ends the execution. */

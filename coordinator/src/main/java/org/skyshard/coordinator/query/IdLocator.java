@@ -127,13 +127,29 @@ final class IdLocator {
         }
 
         private void checkGracePeriod(long startNanos) {
-            if (System.nanoTime() - startNanos > settings.unavailableGrace().toNanos()) {
-                throw new SkyshardException(
-                        ErrorCode.CHUNKS_UNAVAILABLE,
-                        "release " + release.getManifest().getName()
-                                + " has no reachable replica of the ID index of " + table + ", index chunks "
-                                + missingKeys.keySet() + lastError);
+            if (System.nanoTime() - startNanos <= settings.unavailableGrace().toNanos()) {
+                return;
             }
+            List<Integer> unreachableShards = missingKeys.keySet().stream()
+                    .filter(shard -> !isAwaitedFromReachableWorker(shard))
+                    .toList();
+            if (unreachableShards.isEmpty()) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the ID index of " + table + " is reachable, but did not answer within "
+                                + settings.unavailableGrace().toSeconds() + " s; the cluster may be overloaded"
+                                + lastError);
+            }
+            throw new SkyshardException(
+                    ErrorCode.CHUNKS_UNAVAILABLE,
+                    "release " + release.getManifest().getName() + " has no reachable replica of the ID index of "
+                            + table + ", index chunks " + unreachableShards + lastError);
+        }
+
+        private boolean isAwaitedFromReachableWorker(int shard) {
+            return awaitedShardsByWorker.entries().stream()
+                    .anyMatch(entry -> entry.getValue() == shard
+                            && health.findReachableNode(entry.getKey()).isPresent());
         }
 
         /** A retry ignores the hedging budget, and asks replicas again that have failed. */

@@ -10,6 +10,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.PlannedQuery;
 
@@ -28,10 +29,22 @@ public record PreparedQuery(
         OptionalLong rowLimit,
         @Nullable PinnedRelease release,
         String releaseName,
-        Map<String, AttachedTable> attachedTables)
+        Map<String, AttachedTable> attachedTables,
+        long unpartitionedRowCount,
+        RetryBudget retries)
         implements AutoCloseable {
     public PreparedQuery withPlan(QueryPlan newPlan) {
-        return new PreparedQuery(user, newPlan, columns, mode, rowLimit, release, releaseName, attachedTables);
+        return new PreparedQuery(
+                user,
+                newPlan,
+                columns,
+                mode,
+                rowLimit,
+                release,
+                releaseName,
+                attachedTables,
+                unpartitionedRowCount,
+                retries);
     }
 
     public String getManifestHash() {

@@ -10,7 +10,7 @@ import org.skyshard.plan.Stages;
 /** Decides from its estimated cost whether a query starts in the interactive lane. A wrong guess is demoted later. */
 final class QueryClassifier {
     /** About 100 ms of one core. */
-    private static final long MAXIMUM_ROW_COUNT = 5_000_000;
+    private static final double MAXIMUM_ROW_COUNT = 5_000_000;
 
     private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
     private static final int MAXIMUM_CHUNK_COUNT = 64;
@@ -23,7 +23,7 @@ final class QueryClassifier {
     private QueryClassifier() {}
 
     static boolean isInteractive(PreparedQuery query, Map<Integer, StageChunks> stageChunks) {
-        long rowCount = 0;
+        double rowCount = (double) query.unpartitionedRowCount();
         long byteCount = 0;
         for (int id = 0; id < query.plan().getStagesCount(); id++) {
             Stage stage = query.plan().getStages(id);
@@ -33,10 +33,10 @@ final class QueryClassifier {
                         || (!chunks.isLookup() && countChunks(stage, chunks) > MAXIMUM_CHUNK_COUNT)) {
                     return false;
                 }
-                rowCount += chunks.estimatedRowCount();
+                rowCount += (double) chunks.estimatedRowCount();
                 byteCount += chunks.estimatedByteCount();
             }
-            rowCount += Stages.streamScans(stage)
+            rowCount += (double) Stages.streamScans(stage)
                     .filter(scan -> scan.getSource() == Scan.Source.ATTACHED)
                     .mapToLong(scan -> query.getTable(scan.getTable()).rowCount())
                     .sum();

@@ -62,7 +62,9 @@ public final class QueryPreparer {
                     release == null
                             ? getCurrentName()
                             : release.getManifest().getSchema().name(),
-                    context.attachedTables);
+                    context.attachedTables,
+                    planned.unpartitionedRowCount(),
+                    request.retries());
         } catch (RuntimeException | Error e) {
             if (context.release != null) {
                 context.release.close();

@@ -22,6 +22,7 @@ import org.skyshard.coordinator.schedule.QuerySpecification;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.coordinator.schedule.WorkerLoads;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
@@ -32,10 +33,6 @@ import org.skyshard.planner.PlannedQuery;
 public final class QueryRunner {
     private static final long MINIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SCAN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** A scan that finds no node with memory or disk space returns to the queue this often before it fails. */
-    private static final int MAXIMUM_REQUEUE_COUNT = 4;
-
-    private static final int MAXIMUM_LOST_RESULT_COUNT = 20;
     private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
 
     private final NodeRuntime runtime;
@@ -192,7 +189,8 @@ public final class QueryRunner {
                     ticket.awaitAdmission();
                     return driveExecution(false);
                 } catch (SkyshardException e) {
-                    if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED || requeueCount == MAXIMUM_REQUEUE_COUNT) {
+                    if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED
+                            || !query.retries().tryRestart()) {
                         throw e;
                     }
                 }
@@ -207,8 +205,8 @@ public final class QueryRunner {
             HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
                     stageChunks, runtime.getMembership().getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
-            RpcEnvironment environment =
-                    new RpcEnvironment(runtime, health, localExecutor, workerLoads, inlineBudget, hedgeDelay);
+            RpcEnvironment environment = new RpcEnvironment(
+                    runtime, health, localExecutor, workerLoads, inlineBudget, hedgeDelay, query.user());
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),
@@ -223,7 +221,7 @@ public final class QueryRunner {
                     environment,
                     snapshot);
             try {
-                for (int lostResultCount = 0; ; lostResultCount++) {
+                while (true) {
                     processEvents(
                             execution,
                             environment,
@@ -238,7 +236,7 @@ public final class QueryRunner {
                         observer.handleResult(output, execution.getProgress());
                         return output;
                     } catch (UnreadablePartialException e) {
-                        if (lostResultCount == MAXIMUM_LOST_RESULT_COUNT) {
+                        if (!query.retries().tryPartialRerun()) {
                             throw e;
                         }
                         execution.handleUnreadableResult(e);

@@ -39,6 +39,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final WorkerLoads workerLoads;
     private final InlineBudget inlineBudget;
     private final HedgeDelay hedgeDelay;
+    private final String user;
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
     RpcEnvironment(
@@ -47,7 +48,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
             TaskExecutor localExecutor,
             WorkerLoads workerLoads,
             InlineBudget inlineBudget,
-            HedgeDelay hedgeDelay) {
+            HedgeDelay hedgeDelay,
+            String user) {
+        this.user = user;
         this.inlineBudget = inlineBudget;
         this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
@@ -135,7 +138,8 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public Runnable startTask(Task task, TaskRequest request) {
+    public Runnable startTask(Task task, TaskRequest stageRequest) {
+        TaskRequest request = stageRequest.toBuilder().setUser(user).build();
         if (task.getNodeId().equals(getLocalNodeId())) {
             return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
         }

@@ -40,6 +40,7 @@ public final class SynchronousQueries implements QueryService {
     private final QueryRunner runner;
     private final PartialLeases leases;
     private final PartialFetcher fetcher;
+    private final QueryGate gate;
 
     public SynchronousQueries(
             NodeRuntime runtime,
@@ -52,15 +53,21 @@ public final class SynchronousQueries implements QueryService {
         this.runner = runner;
         this.leases = leases;
         this.fetcher = fetcher;
+        this.gate = new QueryGate(
+                runtime.getConfiguration().coreCount(), runtime.getCounters().getCounter("refused_queries"));
     }
 
     /** A pin lasts only as long as this coordinator's lease. A query whose release was deleted after that is planned again. */
     @Override
     public QueryResult executeQuery(QueryRequest request) {
+        gate.awaitTurn(request.user());
         while (true) {
             try {
                 return executeOnce(request);
             } catch (ReleaseDeletedException e) {
+                if (!request.retries().tryRestart()) {
+                    throw e;
+                }
                 LOG.warn("repeating a query: {}", e.getMessage());
             }
         }

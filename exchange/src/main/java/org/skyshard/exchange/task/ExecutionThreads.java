@@ -16,8 +16,12 @@ public final class ExecutionThreads {
     private ExecutionThreads() {}
 
     public static ThreadFactory createBulkFactory(String name) {
-        return createFactory(
-                name, () -> callScheduler("setpriority", ValueLayout.JAVA_INT, PRIO_PROCESS, 0, BULK_NICE_VALUE));
+        return createFactory(name, ExecutionThreads::lowerPriority);
+    }
+
+    /** Gives the calling thread the priority of bulk work for the rest of its life. */
+    static void lowerPriority() {
+        callScheduler("setpriority", ValueLayout.JAVA_INT, PRIO_PROCESS, 0, BULK_NICE_VALUE);
     }
 
     /** Any other thread preempts these at once, instead of at the end of a time slice. */
@@ -36,19 +40,22 @@ public final class ExecutionThreads {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
-    /** The JVM ignores thread priorities on Linux, and only there is the priority a property of the thread. */
     private static ThreadFactory createFactory(String name, Runnable lowerPriority) {
         ThreadFactory factory = createInteractiveFactory(name);
         return work -> factory.newThread(() -> {
-            if (System.getProperty("os.name", "").equals("Linux")) {
-                lowerPriority.run();
-            }
+            lowerPriority.run();
             work.run();
         });
     }
 
-    /** Calls a C function of two integers and one more argument. */
+    /**
+     * Calls a C function of two integers and one more argument. The JVM ignores thread priorities on Linux, and only there
+     * is the priority a property of the thread.
+     */
     private static void callScheduler(String function, ValueLayout lastLayout, Object... arguments) {
+        if (!System.getProperty("os.name", "").equals("Linux")) {
+            return;
+        }
         Linker linker = Linker.nativeLinker();
         MethodHandle handle = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow(function),

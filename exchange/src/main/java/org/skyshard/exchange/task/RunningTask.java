@@ -1,9 +1,7 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.base.Throwables;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -40,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunningTask implements FragmentContext {
     private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
-    private static final long UNMEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long INTERACTIVE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
     private final TaskExecutor executor;
     private final TaskRequest request;
@@ -60,8 +56,6 @@ public final class RunningTask implements FragmentContext {
     private volatile @Nullable Runnable overrunListener;
     private volatile @Nullable LongSupplier backlogNanos;
     private long inlineByteLimit;
-    /** An interactive task has one thread. */
-    private long cpuBaselineNanos = -1;
 
     RunningTask(TaskExecutor executor, TaskRequest request, Consumer<TaskEvent> listener) {
         this.executor = executor;
@@ -292,12 +286,8 @@ public final class RunningTask implements FragmentContext {
     @Override
     public void checkCancelled() {
         recordProgress();
-        if (request.getInteractive() && System.nanoTime() - startNanos > UNMEASURED_NANOS) {
-            long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            cpuBaselineNanos = cpuBaselineNanos < 0 ? cpuNanos : cpuBaselineNanos;
-            if (cpuNanos - cpuBaselineNanos > INTERACTIVE_CPU_NANOS) {
-                stop(TaskEvent.newBuilder().setDemoted(true));
-            }
+        if (request.getInteractive() && InteractiveLane.hasOverrun()) {
+            stop(TaskEvent.newBuilder().setDemoted(true));
         }
         Runnable overrun = overrunListener;
         if (overrun != null && SliceTimer.hasOverrun(this)) {

@@ -48,7 +48,7 @@ public final class TaskExecutor implements AutoCloseable {
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
-    private final ExecutorService interactiveThreads;
+    private final InteractiveLane interactiveLane;
     private final ExecutorService stageThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
     private final BackgroundTask heartbeats = new BackgroundTask(
@@ -66,13 +66,13 @@ public final class TaskExecutor implements AutoCloseable {
         this.fetcher = new PartialFetcher(runtime, scopes);
         // Each concurrent unit needs a useful share of the query's memory.
         this.unitThreadCount = Math.clamp(runtime.getConfiguration().memoryBytes() >>> 28, 1, coreCount);
-        this.interactiveThreads = Executors.newFixedThreadPool(
-                2 * coreCount + 4, ExecutionThreads.createInteractiveFactory("interactive"));
         this.scopeExpiry =
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
+        this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
         heartbeats.start();
         scopeExpiry.start();
         runtime.getCounters().registerGauge("running_tasks", tasks::size);
+        runtime.getCounters().registerGauge("queued_interactive_tasks", interactiveLane::getWaitingCount);
         runtime.getCounters().registerGauge("open_queries", scopes::getScopeCount);
         runtime.getCounters().registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
     }
@@ -96,8 +96,15 @@ public final class TaskExecutor implements AutoCloseable {
             return () -> {};
         }
         tasks.add(task);
-        (request.getInteractive() ? interactiveThreads : stageThreads)
-                .execute(request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task));
+        Runnable work = request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task);
+        if (request.getInteractive()) {
+            interactiveLane.submitTask(request.getUser(), work, refusal -> {
+                task.fail(refusal);
+                task.finish(false);
+            });
+        } else {
+            stageThreads.execute(work);
+        }
         return task::cancel;
     }
 
@@ -191,7 +198,7 @@ public final class TaskExecutor implements AutoCloseable {
     public void close() {
         heartbeats.close();
         scopeExpiry.close();
-        interactiveThreads.shutdownNow();
+        interactiveLane.close();
         stageThreads.shutdownNow();
     }
 }

@@ -17,8 +17,6 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
-    private static final int MAXIMUM_EXECUTION_COUNT = 3;
-
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -64,7 +62,7 @@ public final class SyncRoutes implements Routes {
                 query.sql(),
                 query.rowLimit(),
                 context.uploadReader().readUploads(call));
-        for (int executionCount = 1; ; executionCount++) {
+        while (true) {
             QueryResult source = disconnectMonitor.runWhileConnected(
                     call,
                     () -> call.canRedirectToServer()
@@ -78,7 +76,7 @@ public final class SyncRoutes implements Routes {
                 // it.
                 if (!failure.getCode().isRetryable()
                         || call.hasStartedBody()
-                        || executionCount == MAXIMUM_EXECUTION_COUNT) {
+                        || !request.retries().tryRestart()) {
                     throw failure;
                 }
                 call.removeHeader(TapHeaders.OVERFLOW);

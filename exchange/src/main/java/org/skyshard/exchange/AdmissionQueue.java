@@ -1,5 +1,6 @@
-package org.skyshard.coordinator.query;
+package org.skyshard.exchange;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,31 +9,33 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the scans that run at once, and shares the slots fairly: a free slot goes to the waiting user who has the
+ * Bounds the requests that run at once, and shares the slots fairly: a free slot goes to the waiting user who has the
  * fewest, and no user gets the last quarter, so that a newcomer never waits for another user's eight-hour scans.
  * Thread-safe.
  */
 public final class AdmissionQueue {
-    private static final int AVERAGED_SCAN_COUNT = 32;
+    private static final int AVERAGED_REQUEST_COUNT = 32;
 
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
-    private final Map<String, UserScans> users = new HashMap<>();
+    private final Map<String, UserRequests> users = new HashMap<>();
     private final LongSupplier nanoClock;
 
     private final Set<Ticket> runningTickets = new HashSet<>();
 
-    /** The moving average of the time for which a scan holds its slot; 0 until one has ended. */
-    private long meanScanNanos;
+    /** The moving average of the time for which a request holds its slot; 0 until one has ended. */
+    private long meanHeldNanos;
 
     private long nextSequence;
     private int waitingCount;
 
-    private static final class UserScans {
+    private static final class UserRequests {
         final Queue<Ticket> waiting = new ArrayDeque<>();
         int runningCount;
     }
@@ -40,20 +43,26 @@ public final class AdmissionQueue {
     /** A position in the queue, and then a slot. Closing gives up either. */
     public final class Ticket implements AutoCloseable {
         private final String user;
-        private final UserScans scans;
+        private final UserRequests requests;
         private final long sequence;
+        private final Consumer<Ticket> admissionListener;
         private final CountDownLatch admission = new CountDownLatch(1);
         private long admissionNanos;
         private boolean closed;
 
-        private Ticket(String user, UserScans scans, long sequence) {
+        private Ticket(String user, UserRequests requests, long sequence, Consumer<Ticket> admissionListener) {
+            this.admissionListener = admissionListener;
             this.user = user;
-            this.scans = scans;
+            this.requests = requests;
             this.sequence = sequence;
         }
 
         public void awaitAdmission() throws InterruptedException {
             admission.await();
+        }
+
+        public boolean awaitAdmission(Duration timeout) throws InterruptedException {
+            return admission.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
 
         public boolean isAdmitted() {
@@ -64,7 +73,7 @@ public final class AdmissionQueue {
         public int getPosition() {
             synchronized (AdmissionQueue.this) {
                 int rank = 0;
-                for (Iterator<Ticket> tickets = scans.waiting.iterator(); tickets.hasNext(); ) {
+                for (Iterator<Ticket> tickets = requests.waiting.iterator(); tickets.hasNext(); ) {
                     rank++;
                     if (tickets.next() == this) {
                         int ownRank = rank;
@@ -77,22 +86,22 @@ public final class AdmissionQueue {
             }
         }
 
-        /** Estimates the time until this scan ends, from the duration of recent and running scans. Returns 0 if it is unknown. */
+        /** Estimates the time until this request ends, from the duration of recent and running requests. Returns 0 if it is unknown. */
         public long estimateRemainingNanos() {
             synchronized (AdmissionQueue.this) {
                 long nanos = nanoClock.getAsLong();
                 if (isAdmitted()) {
-                    return Math.max(0, admissionNanos + meanScanNanos - nanos);
+                    return Math.max(0, admissionNanos + meanHeldNanos - nanos);
                 }
-                // A scan at a random moment has on average half of its duration left.
-                long scanNanos = Math.max(
-                        meanScanNanos,
+                // A request at a random moment has on average half of its duration left.
+                long heldNanos = Math.max(
+                        meanHeldNanos,
                         2
                                 * Math.round(runningTickets.stream()
                                         .mapToLong(ticket -> nanos - ticket.admissionNanos)
                                         .average()
                                         .orElse(0)));
-                return Math.round(scanNanos * (1 + (double) getPosition() / Math.max(1, runningTickets.size())));
+                return Math.round(heldNanos * (1 + (double) getPosition() / Math.max(1, runningTickets.size())));
             }
         }
 
@@ -103,7 +112,7 @@ public final class AdmissionQueue {
     }
 
     /**
-     * @param slotCount this coordinator's share of the cluster's slots; call {@link #admitScans} when it changes
+     * @param slotCount this coordinator's share of the cluster's slots; call {@link #admitRequests} when it changes
      * @param maximumUserSlotCount a further limit for one user
      */
     public AdmissionQueue(IntSupplier slotCount, int maximumUserSlotCount) {
@@ -116,25 +125,30 @@ public final class AdmissionQueue {
         this.maximumUserSlotCount = maximumUserSlotCount;
     }
 
-    public synchronized Ticket enqueue(String user) {
-        UserScans scans = users.computeIfAbsent(user, _ -> new UserScans());
-        Ticket ticket = new Ticket(user, scans, nextSequence++);
-        scans.waiting.add(ticket);
+    public Ticket enqueue(String user) {
+        return enqueue(user, _ -> {});
+    }
+
+    /** The listener runs under this queue's lock, and must not block. */
+    public synchronized Ticket enqueue(String user, Consumer<Ticket> admissionListener) {
+        UserRequests requests = users.computeIfAbsent(user, _ -> new UserRequests());
+        Ticket ticket = new Ticket(user, requests, nextSequence++, admissionListener);
+        requests.waiting.add(ticket);
         waitingCount++;
-        admitScans();
+        admitRequests();
         return ticket;
     }
 
-    public synchronized void admitScans() {
+    public synchronized void admitRequests() {
         int slots = slotCount.getAsInt();
         int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
         while (runningTickets.size() < slots && waitingCount > 0) {
-            UserScans next = null;
-            for (UserScans scans : users.values()) {
-                if (!scans.waiting.isEmpty()
-                        && scans.runningCount < userSlots
-                        && (next == null || isBefore(scans, next))) {
-                    next = scans;
+            UserRequests next = null;
+            for (UserRequests requests : users.values()) {
+                if (!requests.waiting.isEmpty()
+                        && requests.runningCount < userSlots
+                        && (next == null || isBefore(requests, next))) {
+                    next = requests;
                 }
             }
             if (next == null) {
@@ -146,10 +160,11 @@ public final class AdmissionQueue {
             ticket.admissionNanos = nanoClock.getAsLong();
             runningTickets.add(ticket);
             ticket.admission.countDown();
+            ticket.admissionListener.accept(ticket);
         }
     }
 
-    private static boolean isBefore(UserScans first, UserScans second) {
+    private static boolean isBefore(UserRequests first, UserRequests second) {
         return first.runningCount != second.runningCount
                 ? first.runningCount < second.runningCount
                 : first.waiting.element().sequence < second.waiting.element().sequence;
@@ -161,19 +176,20 @@ public final class AdmissionQueue {
         }
         ticket.closed = true;
         if (ticket.isAdmitted()) {
-            ticket.scans.runningCount--;
+            ticket.requests.runningCount--;
             runningTickets.remove(ticket);
-            long scanNanos = nanoClock.getAsLong() - ticket.admissionNanos;
-            meanScanNanos =
-                    meanScanNanos == 0 ? scanNanos : meanScanNanos + (scanNanos - meanScanNanos) / AVERAGED_SCAN_COUNT;
+            long heldNanos = nanoClock.getAsLong() - ticket.admissionNanos;
+            meanHeldNanos = meanHeldNanos == 0
+                    ? heldNanos
+                    : meanHeldNanos + (heldNanos - meanHeldNanos) / AVERAGED_REQUEST_COUNT;
         } else {
-            ticket.scans.waiting.remove(ticket);
+            ticket.requests.waiting.remove(ticket);
             waitingCount--;
         }
-        if (ticket.scans.runningCount == 0 && ticket.scans.waiting.isEmpty()) {
+        if (ticket.requests.runningCount == 0 && ticket.requests.waiting.isEmpty()) {
             users.remove(ticket.user);
         }
-        admitScans();
+        admitRequests();
     }
 
     public synchronized int getRunningCount() {
@@ -182,5 +198,10 @@ public final class AdmissionQueue {
 
     public synchronized int getWaitingCount() {
         return waitingCount;
+    }
+
+    public synchronized int getWaitingCount(String user) {
+        UserRequests requests = users.get(user);
+        return requests == null ? 0 : requests.waiting.size();
     }
 }

@@ -1,4 +1,4 @@
-package org.skyshard.coordinator.query;
+package org.skyshard.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.skyshard.coordinator.query.AdmissionQueue.Ticket;
+import org.skyshard.exchange.AdmissionQueue.Ticket;
 
 class AdmissionQueueTest {
     private final AdmissionQueue queue = new AdmissionQueue(() -> 8, Integer.MAX_VALUE);

@@ -1,0 +1,68 @@
+package org.skyshard.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.skyshard.common.SkyshardException;
+
+class QueryGateTest {
+    private final LongAdder refusalCount = new LongAdder();
+    private final LongAdder admittedCount = new LongAdder();
+    private final CompletableFuture<String> freeProcessor = new CompletableFuture<>();
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    @AfterEach
+    void finishQueries() {
+        freeProcessor.complete("");
+        threads.close();
+    }
+
+    @Test
+    void refusesOnlyTheExcessOfTheFloodingUser() {
+        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), this::waitForProcessor, refusalCount);
+        submitQueries(gate, 100);
+        await().until(() -> refusalCount.sum() > 50);
+        assertRefused(gate);
+        var _ = threads.submit(() -> gate.awaitTurn("other"));
+        await().until(() -> admittedCount.sum() == 4);
+        finishQueries();
+        assertThat(admittedCount.sum()).isGreaterThanOrEqualTo(8).isEqualTo(102 - refusalCount.sum());
+    }
+
+    @Test
+    void refusesAQueryAtItsTimeoutAndRecovers() {
+        QueryGate gate = new QueryGate(4, 10, Duration.ofMillis(20), this::waitForProcessor, refusalCount);
+        submitQueries(gate, 3);
+        await().until(() -> admittedCount.sum() == 3);
+        assertRefused(gate);
+        finishQueries();
+        gate.awaitTurn("flooder");
+        assertThat(admittedCount.sum()).isEqualTo(4);
+    }
+
+    private void submitQueries(QueryGate gate, int count) {
+        for (int index = 0; index < count; index++) {
+            var _ = threads.submit(() -> gate.awaitTurn("flooder"));
+        }
+    }
+
+    private void waitForProcessor() {
+        admittedCount.increment();
+        freeProcessor.join();
+    }
+
+    private static void assertRefused(QueryGate gate) {
+        assertThatExceptionOfType(SkyshardException.class)
+                .isThrownBy(() -> gate.awaitTurn("flooder"))
+                .matches(error -> error.getCode().isRetryable())
+                .withMessageContaining("this coordinator is overloaded");
+    }
+}

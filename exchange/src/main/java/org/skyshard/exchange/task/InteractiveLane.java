@@ -1,0 +1,127 @@
+package org.skyshard.exchange.task;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.AdmissionQueue;
+
+/**
+ * A node's policy for interactive tasks. Users share the slots fairly. A task whose cost was underestimated gives up its
+ * slot and its priority, and is later demoted to a scan, so it does not block even its own user's lookups. Thread-safe.
+ */
+final class InteractiveLane implements AutoCloseable {
+    static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final long SLOT_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Divided among the tasks without a slot that share a core. */
+    private static final long DEMOTION_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+    /** Above the time that a lookup spends loading classes in a new process. */
+    private static final long MINIMUM_DEMOTION_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
+
+    /** Ends a pooled thread of lowered priority, which an unprivileged process cannot raise again. */
+    private static final class ThreadRetirement extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final int coreCount;
+    private final Duration queueTimeout;
+    private final AdmissionQueue slots;
+    private final AtomicInteger costlyTaskCount = new AtomicInteger();
+    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .daemon()
+            .name("interactive-", 0)
+            .uncaughtExceptionHandler((thread, failure) -> {
+                if (!(failure instanceof ThreadRetirement)) {
+                    thread.getThreadGroup().uncaughtException(thread, failure);
+                }
+            })
+            .factory());
+
+    InteractiveLane(int coreCount, Duration queueTimeout) {
+        this.coreCount = coreCount;
+        this.queueTimeout = queueTimeout;
+        // Most lookups wait for the disk.
+        slots = new AdmissionQueue(() -> 4 * coreCount + 8, Integer.MAX_VALUE);
+    }
+
+    /** Runs {@code work} on one of the lane's threads, or {@code refusal} if it has waited for the queue timeout. */
+    void submitTask(String user, Runnable work, Consumer<SkyshardException> refusal) {
+        long deadlineNanos = System.nanoTime() + queueTimeout.toNanos();
+        slots.enqueue(
+                user,
+                ticket -> threads.execute(() -> {
+                    try (ticket) {
+                        if (System.nanoTime() - deadlineNanos > 0) {
+                            refusal.accept(new SkyshardException(
+                                    ErrorCode.RESOURCE_EXHAUSTED,
+                                    "the cluster is overloaded: an interactive task was queued for over "
+                                            + queueTimeout.toMillis() + " ms; send the query again later"));
+                        } else {
+                            new Execution(ticket).runWork(work);
+                        }
+                    }
+                }));
+    }
+
+    /** Accounts for the processor time of the calling thread's task, and returns true if it must be demoted. */
+    static boolean hasOverrun() {
+        return CURRENT.isBound() && CURRENT.get().hasOverrun();
+    }
+
+    int getWaitingCount() {
+        return slots.getWaitingCount();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private static long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    /** One task on its thread. */
+    private final class Execution {
+        private final AdmissionQueue.Ticket ticket;
+        private final long startNanos = System.nanoTime();
+        private final long startCpuNanos = getCpuNanos();
+        private boolean costly;
+
+        Execution(AdmissionQueue.Ticket ticket) {
+            this.ticket = ticket;
+        }
+
+        void runWork(Runnable work) {
+            try {
+                ScopedValue.where(CURRENT, this).run(work);
+            } finally {
+                costlyTaskCount.addAndGet(costly ? -1 : 0);
+            }
+            if (costly) {
+                throw new ThreadRetirement();
+            }
+        }
+
+        boolean hasOverrun() {
+            long cpuNanos = System.nanoTime() - startNanos < SLOT_CPU_NANOS ? 0 : getCpuNanos() - startCpuNanos;
+            if (cpuNanos > SLOT_CPU_NANOS && !costly) {
+                costly = true;
+                costlyTaskCount.incrementAndGet();
+                // In this order, since the next task may start a thread, which inherits the priority.
+                ticket.close();
+                ExecutionThreads.lowerPriority();
+            }
+            return cpuNanos > MINIMUM_DEMOTION_CPU_NANOS
+                    && cpuNanos * Math.ceilDiv(costlyTaskCount.get(), coreCount) > DEMOTION_CPU_NANOS;
+        }
+    }
+}

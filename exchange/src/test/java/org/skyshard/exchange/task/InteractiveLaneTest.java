@@ -1,0 +1,76 @@
+package org.skyshard.exchange.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.skyshard.common.SkyshardException;
+
+class InteractiveLaneTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    /** On one core. */
+    private static final int USER_SLOT_COUNT = 9;
+
+    private final List<SkyshardException> refusals = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<String> lookup = new CompletableFuture<>();
+
+    @Test
+    void costlyTasksGiveTheirSlotsToTheSameUsersLookup() {
+        try (InteractiveLane lane = new InteractiveLane(1, TIMEOUT)) {
+            Runnable costlyTask = () -> {
+                while (!lookup.isDone()) {
+                    InteractiveLane.hasOverrun();
+                }
+            };
+            for (int index = 0; index < USER_SLOT_COUNT + 3; index++) {
+                lane.submitTask("user", costlyTask, refusals::add);
+            }
+            lane.submitTask("user", () -> lookup.complete("answered"), refusals::add);
+            assertThat(lookup).succeedsWithin(TIMEOUT);
+        } finally {
+            lookup.complete("stopped");
+        }
+    }
+
+    @Test
+    void demotesATaskThatKeepsRunning() {
+        try (InteractiveLane lane = new InteractiveLane(1, TIMEOUT)) {
+            Runnable costlyTask = () -> {
+                while (!InteractiveLane.hasOverrun()) {
+                    Thread.onSpinWait();
+                }
+                lookup.complete("demoted");
+            };
+            lane.submitTask("user", costlyTask, refusals::add);
+            assertThat(lookup).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void servesOtherUsersAndRefusesTasksPastTheQueueTimeout() throws InterruptedException {
+        Duration queueTimeout = Duration.ofSeconds(2);
+        AtomicInteger startedCount = new AtomicInteger();
+        CompletableFuture<String> diskRead = new CompletableFuture<>();
+        try (InteractiveLane lane = new InteractiveLane(1, queueTimeout)) {
+            Runnable blockedTask = () -> {
+                startedCount.incrementAndGet();
+                diskRead.join();
+            };
+            for (int index = 0; index < USER_SLOT_COUNT + 5; index++) {
+                lane.submitTask("flooder", blockedTask, refusals::add);
+            }
+            lane.submitTask("other", () -> lookup.complete("answered"), refusals::add);
+            assertThat(lookup).succeedsWithin(TIMEOUT);
+            Thread.sleep(queueTimeout);
+            diskRead.complete("");
+            await().until(() -> refusals.size() == 5);
+            assertThat(startedCount).hasValue(USER_SLOT_COUNT);
+            assertThat(refusals).allMatch(error -> error.getCode().isRetryable());
+        }
+    }
+}
