@@ -26,6 +26,7 @@ public final class WorkerNode implements AutoCloseable {
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
     private final LookupRunner lookups;
     private final TaskExecutor executor;
+    private final TaskService taskService;
     private final IngestService ingest;
 
     public WorkerNode(NodeRuntime runtime) {
@@ -42,6 +43,7 @@ public final class WorkerNode implements AutoCloseable {
         this.expensiveConvoys = new ConvoyScheduler(settings, counters);
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(runtime, storage, this::runChunkTask);
+        this.taskService = new TaskService(executor);
         this.ingest = new IngestService(runtime);
     }
 
@@ -60,13 +62,14 @@ public final class WorkerNode implements AutoCloseable {
     }
 
     public void start() {
-        runtime.addService(new TaskService(executor));
+        runtime.addService(taskService);
         runtime.addService(ingest);
         runtime.addService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
     }
 
     @Override
     public void close() {
+        taskService.suppressEvents();
         ingest.close();
         executor.close();
         convoys.close();

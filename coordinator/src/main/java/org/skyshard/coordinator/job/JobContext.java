@@ -18,7 +18,8 @@ record JobContext(
         QueryRunner runner,
         PartialLeases leases,
         PartialFetcher fetcher,
-        Semaphore checkpointPermits) {
+        Semaphore checkpointPermits,
+        UploadBudget uploadBudget) {
     String getLocalOwnerName() {
         return runtime.getLocalNode().getProcessName();
     }

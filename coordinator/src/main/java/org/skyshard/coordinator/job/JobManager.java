@@ -78,7 +78,8 @@ public final class JobManager implements JobService, AutoCloseable {
                 runner,
                 leases,
                 fetcher,
-                new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true));
+                new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
+                new UploadBudget(runtime.getConfiguration().memoryBytes() / 3));
         this.retention = settings.getDuration("job.retention", Duration.ofDays(7));
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);

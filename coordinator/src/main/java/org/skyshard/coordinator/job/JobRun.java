@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -98,7 +99,9 @@ final class JobRun implements Runnable {
             } catch (RuntimeException | Error e) {
                 failure = SkyshardException.classify(e);
             }
+            // An interrupt precedes the shutdown of this coordinator's threads, whose errors are not the job's.
             if (failure.getCode() == ErrorCode.CANCELLED
+                    || Thread.currentThread().isInterrupted()
                     || !creation.handle((_, cause) -> cause == null).join()) {
                 throw new JobLease.LostException(lease.key());
             }
@@ -133,7 +136,10 @@ final class JobRun implements Runnable {
                 : new EarlierRelease(record.getRelease(), record.getManifestHash());
         Checkpointer.SavedState saved =
                 checkpointer.restoreState(record, System.nanoTime() - startNanos < CHECKPOINT_TIMEOUT.toNanos());
-        try (PreparedQuery planned = context.preparer().prepareQuery(readRequest(record), id, earlierRelease)) {
+        JobRequest request = context.files().readRequest(record);
+        try (Subscription _ = context.uploadBudget().reserveUploads(request.getUploadsList());
+                PreparedQuery planned =
+                        context.preparer().prepareQuery(readUploads(record, request), id, earlierRelease)) {
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
@@ -147,8 +153,7 @@ final class JobRun implements Runnable {
         }
     }
 
-    private QueryRequest readRequest(JobRecord record) {
-        JobRequest request = context.files().readRequest(record);
+    private QueryRequest readUploads(JobRecord record, JobRequest request) {
         Map<String, String> parameters = request.getParametersMap();
         String rowLimit = parameters.get("MAXREC");
         return new QueryRequest(

@@ -17,9 +17,18 @@ import org.skyshard.exchange.protocol.TaskServiceGrpc;
 /** The RPC interface of a {@link TaskExecutor}. */
 public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
     private final TaskExecutor executor;
+    private volatile boolean closed;
 
     public TaskService(TaskExecutor executor) {
         this.executor = executor;
+    }
+
+    /**
+     * Drops all further events. Call it before the node's threads are shut down, so that owners see a lost connection and not
+     * the resulting errors, which would fail their queries.
+     */
+    public void suppressEvents() {
+        closed = true;
     }
 
     /** Events are queued without flow control: the request's inline limit bounds their size. */
@@ -29,6 +38,9 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
         // gRPC calls the handler only after this method has returned.
         ((ServerCallStreamObserver<TaskEvent>) observer).setOnCancelHandler(() -> cancellation[0].run());
         cancellation[0] = executor.startTask(request, event -> {
+            if (closed) {
+                return;
+            }
             observer.onNext(event);
             if (event.getLast()) {
                 observer.onCompleted();

@@ -16,6 +16,10 @@ record Fault(Fault.Kind kind, List<String> nodeIds, long startMicros, long endMi
         OLD_DISK,
         /** A worker loses its disk, and stays down until its replicas are restored on the others. */
         LOST_WORKER,
+        /** A node is killed, and its partial files of the last 30 s, which it does not sync, are truncated. */
+        POWER_LOSS,
+        /** While one worker is down after a power loss, another is paused, and a coordinator and a metadata member are killed. */
+        OVERLAP,
         FLIPPED_BYTES,
         FULL_DISK,
         CLOCK_JUMP,

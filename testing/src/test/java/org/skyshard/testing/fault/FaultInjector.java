@@ -50,6 +50,13 @@ final class FaultInjector {
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
                 case DRAIN, LOST_WORKER -> chooseNodes(NodeRole.WORKER, 1);
                 case WORKER_PARTITION -> chooseNodes(NodeRole.COORDINATOR, 1);
+                case OVERLAP ->
+                    Stream.of(
+                                    chooseNodes(NodeRole.WORKER, 2),
+                                    chooseNodes(NodeRole.COORDINATOR, 1),
+                                    chooseNodes(NodeRole.METADATA, 1))
+                            .flatMap(List::stream)
+                            .toList();
                 case KILL, PAUSE ->
                     Stream.concat(
                                     chooseNodes(role, 1).stream(),
@@ -107,6 +114,21 @@ final class FaultInjector {
         LocalNode node = nodeIds.length == 0 ? null : cluster.getNode(nodeIds[0]);
         switch (step.kind()) {
             case KILL, QUORUM_LOSS -> killTemporarily(step);
+            case POWER_LOSS -> {
+                cutPower(node);
+                Concurrency.sleepFor(step.duration());
+                cluster.restartNodes(nodeIds);
+            }
+            case OVERLAP -> {
+                cutPower(node);
+                Concurrency.sleepFor(step.duration().dividedBy(3));
+                cluster.pauseNode(nodeIds[1]);
+                Concurrency.sleepFor(step.duration().dividedBy(3));
+                cluster.killNodes(nodeIds[2], nodeIds[3]);
+                Concurrency.sleepFor(step.duration().dividedBy(3));
+                cluster.resumeNode(nodeIds[1]);
+                cluster.restartNodes(nodeIds);
+            }
             case CLUSTER_RESTART -> {
                 cluster.killAllNodes();
                 cluster.restartNodes();
@@ -189,6 +211,11 @@ final class FaultInjector {
             NodeDisks.replaceContents(node.getDataDirectory(), getOldDisk(node));
             cluster.resumeNode(node.getId());
         }
+    }
+
+    private void cutPower(LocalNode node) throws IOException {
+        cluster.killNodes(node.getId());
+        NodeDisks.truncateRecentFiles(node.getDataDirectory().resolve("partials"), new Random(random.nextLong()));
     }
 
     private void killTemporarily(Step step) throws IOException {

@@ -27,6 +27,9 @@ final class LoadSettings {
     @Option(names = "--load-files", description = "Load every second release from files, which all nodes must see.")
     boolean loadsFiles;
 
+    @Option(names = "--timeout-factor", description = "Multiplies the clients' timeouts, for scans that take minutes.")
+    int timeoutFactor = 1;
+
     LoadOptions createLoadOptions() {
         return new LoadOptions(3, chunkBytes, null);
     }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -77,6 +78,19 @@ final class NodeDisks {
                     }
                 } catch (NoSuchFileException _) {
                     // The node has deleted it.
+                }
+            }
+        }
+    }
+
+    /** Truncates, at a random length, the files that the operating system may not have written back. */
+    static void truncateRecentFiles(Path directory, Random random) throws IOException {
+        for (Path path : listFiles(directory)) {
+            if (Files.getLastModifiedTime(path)
+                    .toInstant()
+                    .isAfter(Instant.now().minusSeconds(30))) {
+                try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                    channel.truncate(random.nextLong(channel.size() + 1));
                 }
             }
         }

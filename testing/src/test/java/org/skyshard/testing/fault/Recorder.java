@@ -61,8 +61,13 @@ final class Recorder {
         Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
         List<Query> queries = QueryPool.createQueries(exportDirectories, uploadFile, new Random(settings.seed));
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
-        try (RecordingClient client =
-                new RecordingClient(urls, queries, generations, uploadFile, directory.resolve(RunRecord.EVENT_FILE))) {
+        try (RecordingClient client = new RecordingClient(
+                urls,
+                queries,
+                generations,
+                uploadFile,
+                directory.resolve(RunRecord.EVENT_FILE),
+                settings.timeoutFactor)) {
             ReleaseCycler cycler = new ReleaseCycler(client, generations, settings, exportDirectories);
             if (!cycler.replaceRelease()) {
                 throw new IllegalStateException(
@@ -188,7 +193,8 @@ final class Recorder {
     }
 
     private boolean waitForCompletion(Job job, Random random, BooleanSupplier cancellation) {
-        long deadlineMicros = client.getMicros() + JOB_TIMEOUT.toNanos() / 1000;
+        long deadlineMicros = client.getMicros()
+                + JOB_TIMEOUT.multipliedBy(settings.timeoutFactor).toNanos() / 1000;
         while (client.getMicros() < deadlineMicros && !cancellation.getAsBoolean()) {
             Reply reply = sendJobRequest(Request.Operation.STATUS, job, random);
             if (reply.hasFinalPhase() || reply.errorCode().equals(ErrorCode.NOT_FOUND.name())) {

@@ -33,14 +33,22 @@ final class RecordingClient implements AutoCloseable {
     private final List<Query> queries;
     private final Generations generations;
     private final Path uploadFile;
+    private final Duration requestTimeout;
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
     private final Instant startTime = Instant.now();
     private final long startNanos = System.nanoTime();
 
-    RecordingClient(List<String> urls, List<Query> queries, Generations generations, Path uploadFile, Path eventFile)
+    RecordingClient(
+            List<String> urls,
+            List<Query> queries,
+            Generations generations,
+            Path uploadFile,
+            Path eventFile,
+            int timeoutFactor)
             throws IOException {
+        this.requestTimeout = REQUEST_TIMEOUT.multipliedBy(timeoutFactor);
         this.clients = urls.stream().map(TapClient::new).toList();
         this.queries = queries;
         this.generations = generations;
@@ -73,12 +81,12 @@ final class RecordingClient implements AutoCloseable {
         Future<Reply> future = executor.submit(() -> call.apply(clients.get(request.coordinatorIndex())));
         Reply reply;
         try {
-            reply = future.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            reply = future.get(requestTimeout.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException failure) {
             reply = convertFailure(SkyshardException.classify(failure.getCause()));
         } catch (TimeoutException _) {
             future.cancel(true);
-            reply = Reply.createError(Reply.TIMEOUT, "no reply within " + REQUEST_TIMEOUT);
+            reply = Reply.createError(Reply.TIMEOUT, "no reply within " + requestTimeout);
         } catch (InterruptedException interruption) {
             throw Concurrency.restoreInterrupt(interruption);
         }

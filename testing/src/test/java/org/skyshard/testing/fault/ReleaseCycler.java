@@ -61,7 +61,8 @@ final class ReleaseCycler {
     }
 
     private boolean repeatStep(Request.Operation operation, int generation, Predicate<ReleaseClient> step) {
-        long deadlineMicros = client.getMicros() + STEP_TIMEOUT.toNanos() / 1000;
+        long deadlineMicros = client.getMicros()
+                + STEP_TIMEOUT.multipliedBy(settings.timeoutFactor).toNanos() / 1000;
         while (client.getMicros() < deadlineMicros) {
             Request request = new Request(operation, client.chooseCoordinator(random), -1, generation, "");
             Reply reply = client.recordCall(
