@@ -44,6 +44,7 @@ public final class SettingNames {
             "scan.bytes_per_second",
             "scan.idle_priority",
             "scan.mode",
+            "scan.page_cache",
             "scan.read_ahead",
             "scan.reads_per_second",
             "scan.sharing",

@@ -22,24 +22,19 @@ public final class ChunkStore implements AutoCloseable {
     /** Bounds the reads that one request puts in the disk's queue at once. */
     private static final int MAXIMUM_ADVISED_KEY_COUNT = 64;
 
-    private final StorageOptions options;
     private final FileCache cache;
-    private final ScanThrottle throttle;
-    private final BufferPool pool = new BufferPool();
+    private final ScanStore scans;
     private final ReadAdvisor advisor = new ReadAdvisor(System::nanoTime);
-    private final LongAdder scanBytes = new LongAdder();
     private final LongAdder lookupBytes = new LongAdder();
     private final Map<StoredFile, TableData> replicatedTables = new ConcurrentHashMap<>();
 
     public ChunkStore(Path root, StorageOptions options) {
-        this.options = options;
         cache = new FileCache(root, options.directoryCacheBytes());
-        throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
+        scans = new ScanStore(cache, options);
     }
 
-    /** Starts a visit that reads whole column chunks. It does no I/O yet. */
-    public ChunkVisit openScan(ReleaseManifest manifest, int chunkId) {
-        return new ChunkVisit(manifest, chunkId, scanBytes, this::openScanSource);
+    public ScanStore getScanStore() {
+        return scans;
     }
 
     /** Starts a visit that reads only the pages of the requested rows. It does no I/O yet. */
@@ -92,11 +87,6 @@ public final class ChunkStore implements AutoCloseable {
         return locations;
     }
 
-    /** Returns the bytes of the column chunks that scans have loaded, whether from disk or from the page cache. */
-    public long getScanBytesRead() {
-        return scanBytes.sum();
-    }
-
     public long getLookupBytesRead() {
         return lookupBytes.sum();
     }
@@ -105,6 +95,7 @@ public final class ChunkStore implements AutoCloseable {
     public void evictFiles(String namePrefix) {
         replicatedTables.keySet().removeIf(file -> file.name().startsWith(namePrefix));
         cache.evictFiles(namePrefix);
+        scans.columnCache.evictReleases(namePrefix);
     }
 
     @Override
@@ -121,13 +112,5 @@ public final class ChunkStore implements AutoCloseable {
         OpenFile file = cache.openFile(name, entry, IoClass.LOOKUP);
         advisor.recordRead(System.nanoTime() - startNanos);
         return new LookupSource(file, counter, advisor);
-    }
-
-    private FileSource openScanSource(String name, FileEntry entry, LongConsumer counter) {
-        return switch (options.scanMode()) {
-            case MAPPED -> new MappedSource(name, entry, cache, throttle, counter);
-            case BUFFERED, DIRECT ->
-                new BufferedSource(name, entry, cache, throttle, counter, pool, options.scanMode());
-        };
     }
 }

@@ -45,15 +45,6 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
         return chunk.getId();
     }
 
-    /** In a scan, blocks until the columns are in memory. Other columns still load on demand. */
-    public void prefetch(String table, int[] columns) {
-        prefetchFile(getPart(table).getRows(), columns);
-    }
-
-    public void prefetchOverlap(String table, int[] columns) {
-        prefetchFile(getPart(table).getOverlap(), columns);
-    }
-
     public long getBytesRead() {
         return bytesRead.get();
     }
@@ -138,10 +129,12 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
         return openTable(getPart(table).getRows()).table;
     }
 
-    private void prefetchFile(FileEntry file, int[] columns) {
-        if (file.getRowCount() > 0) {
-            openTable(file).source.prefetch(columns);
-        }
+    FileSource getFileSource(FileEntry file) {
+        return openTable(file).source;
+    }
+
+    ReleaseManifest getManifest() {
+        return manifest;
     }
 
     private TableData getRows(String table, FileEntry file) {

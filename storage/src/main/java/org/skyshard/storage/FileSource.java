@@ -20,9 +20,6 @@ abstract class FileSource implements PageSource {
         return new ParquetTable(getDirectory(), this);
     }
 
-    /** Blocks until the columns' pages can be read without waiting for the disk, if this source reads ahead. */
-    void prefetch(int[] columns) {}
-
     /** Starts reading the extents, if this source reads single pages. */
     void adviseExtents(List<PageDirectory.Extent> extents) {}
 

@@ -9,6 +9,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.IoScheduler;
@@ -27,11 +28,12 @@ final class OpenFile {
     private final DirectoryRoot root;
     private final Arena arena = Arena.ofShared();
 
-    /** Only for asking the kernel about the page cache; no byte of it is read. */
     private final MemorySegment mapping;
 
     private volatile FileChannel channel;
     private volatile boolean closed;
+    /** One until the file is closed, and one for each scan. Guarded by this. */
+    private int mappingReferenceCount = 1;
 
     OpenFile(String name, Path path, FileEntry entry, FileCache cache, IoClass ioClass) throws IOException {
         this.name = name;
@@ -88,10 +90,16 @@ final class OpenFile {
 
     /** Reads through the page cache, and through the disk's scheduler if the bytes are not there. */
     void readScheduled(IoClass ioClass, long offset, int length, byte[] target) throws IOException {
+        readScheduled(ioClass, offset, ByteBuffer.wrap(target, 0, length));
+    }
+
+    /** Fills {@code target} from its start to its limit. */
+    void readScheduled(IoClass ioClass, long offset, ByteBuffer target) throws IOException {
+        int length = target.limit();
         for (long start = offset; start < offset + length; start += IoScheduler.MAXIMUM_REQUEST_BYTES) {
             long partOffset = start;
             int partLength = (int) Math.min(IoScheduler.MAXIMUM_REQUEST_BYTES, offset + length - start);
-            ByteBuffer part = ByteBuffer.wrap(target).slice((int) (start - offset), partLength);
+            ByteBuffer part = target.slice((int) (start - offset), partLength);
             if (isCached(partOffset, partLength)) {
                 readBuffer(partOffset, part);
                 continue;
@@ -124,10 +132,25 @@ final class OpenFile {
         PageCache.adviseRead(mapping.asSlice(offset, length));
     }
 
+    /** Returns the file's mapping, which stays valid until {@link #releaseMapping}, or null if it has ended. */
+    synchronized @Nullable MemorySegment acquireMapping() {
+        if (mappingReferenceCount == 0) {
+            return null;
+        }
+        mappingReferenceCount++;
+        return mapping;
+    }
+
+    synchronized void releaseMapping() {
+        if (--mappingReferenceCount == 0) {
+            arena.close();
+        }
+    }
+
     synchronized void close() throws IOException {
         if (!closed) {
             closed = true;
-            arena.close();
+            releaseMapping();
             channel.close();
         }
     }

@@ -27,14 +27,27 @@ final class RowPruner {
     private final ChunkVisit visit;
     private final TableSchema parent;
     private final int parentRowCount;
+    private final boolean readsPositions;
 
-    RowPruner(ChunkVisit visit, String sliceTable) {
+    /** @param readsPositions whether a region selects single rows instead of whole pages */
+    RowPruner(ChunkVisit visit, String sliceTable, boolean readsPositions) {
+        this.readsPositions = readsPositions;
         this.visit = visit;
         parent = visit.getSchema(sliceTable);
         parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
     }
 
-    BitSet findRows(RowConstraint constraint) {
+    /** Returns the rows that may satisfy all the constraints. */
+    BitSet findRows(List<RowConstraint> constraints) {
+        BitSet rows = new BitSet();
+        rows.set(0, parentRowCount + 1);
+        for (int index = 0; index < constraints.size() && !rows.isEmpty(); index++) {
+            rows.and(findRows(constraints.get(index)));
+        }
+        return rows;
+    }
+
+    private BitSet findRows(RowConstraint constraint) {
         BitSet rows = new BitSet();
         switch (constraint) {
             case RowConstraint.Rows list -> {
@@ -121,7 +134,7 @@ final class RowPruner {
             List<CoordinateRange> candidates = selectBounds(bounds, pages, page);
             int firstRow = pages.getFirstRow(page);
             int rowCount = pages.getFirstRow(page + 1) - firstRow;
-            if (candidates.size() > MAX_TESTED_REGION_COUNT) {
+            if (candidates.size() > (readsPositions ? MAX_TESTED_REGION_COUNT : 0)) {
                 rows.set(firstRow, firstRow + rowCount);
             } else if (!candidates.isEmpty()) {
                 double[] ra = Coordinates.toDoubles(raReader.read(firstRow, rowCount), rowCount);

@@ -17,6 +17,10 @@ final class ScanThrottle {
         nanosPerRead = readsPerSecond == 0 ? 0 : NANOS_PER_SECOND / readsPerSecond;
     }
 
+    boolean isLimited() {
+        return nanosPerByte > 0 || nanosPerRead > 0;
+    }
+
     /** Queues reads behind the earlier ones, and returns the {@link System#nanoTime} at which they may complete. */
     long scheduleReads(long byteCount, int readCount) {
         long duration = (long) Math.max(byteCount * nanosPerByte, readCount * nanosPerRead);

@@ -36,16 +36,21 @@ public final class SlicePlanner {
             Collection<String> childTables,
             List<RowConstraint> constraints,
             int targetRowCount) {
-        int parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
-        BitSet rows = new BitSet();
-        rows.set(0, parentRowCount + 1);
-        RowPruner pruner = new RowPruner(visit, sliceTable);
-        for (RowConstraint constraint : constraints) {
-            rows.and(pruner.findRows(constraint));
-            if (rows.isEmpty()) {
-                return List.of();
-            }
+        return divideRows(
+                visit,
+                sliceTable,
+                childTables,
+                new RowPruner(visit, sliceTable, true).findRows(constraints),
+                targetRowCount);
+    }
+
+    /** As {@link #findSlices}, for rows that a {@link RowPruner} found. It modifies {@code rows}. */
+    static List<Slice> divideRows(
+            ChunkVisit visit, String sliceTable, Collection<String> childTables, BitSet rows, int targetRowCount) {
+        if (rows.isEmpty()) {
+            return List.of();
         }
+        int parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
         boolean includesOrphans = rows.get(parentRowCount)
                 && childTables.stream().anyMatch(child -> visit.getPart(child).getOrphanCount() > 0);
         rows.clear(parentRowCount);

@@ -5,32 +5,35 @@ package org.skyshard.storage;
  *
  * @param directoryCacheBytes the heap for cached page directories
  * @param scanBytesPerSecond a limit on scan reads; 0 for none
- * @param scanReadsPerSecond a limit on scan reads, each of at most 1 MiB; 0 for none
+ * @param scanReadsPerSecond a limit on scan reads, each of under 1 MiB; 0 for none
+ * @param pageCacheBytes the page cache that the worker can use; negative to estimate it
  */
 public record StorageOptions(
-        ScanMode scanMode, long directoryCacheBytes, long scanBytesPerSecond, int scanReadsPerSecond) {
-    public static final StorageOptions DEFAULTS = new StorageOptions(ScanMode.MAPPED, 64 << 20, 0, 0);
+        ScanMode scanMode,
+        long directoryCacheBytes,
+        long scanBytesPerSecond,
+        int scanReadsPerSecond,
+        long pageCacheBytes) {
+    public static final StorageOptions DEFAULTS = new StorageOptions(ScanMode.AUTO, 64 << 20, 0, 0, -1);
 
-    /** How scans read column chunks. Lookups always read single pages through the page cache. */
+    /** How scans read. The modes other than AUTO serve to measure one way of reading: see journal/scan-reads.md. */
     public enum ScanMode {
-        /** Copies pages from a memory mapping: the least CPU time when the files are cached. */
+        /** MAPPED while the scanned columns fit the page cache; otherwise BUFFERED for the most used and DIRECT for the rest. */
+        AUTO,
+        /** As BUFFERED, but uses cached pages in a memory mapping, which takes the least processor time. */
         MAPPED,
-        /** Reads whole column chunks through the page cache into pooled buffers. */
+        /** Reads through the page cache into pooled buffers. */
         BUFFERED,
-        /**
-         * As BUFFERED, but bypasses the page cache, so that scans do not evict the pages of lookups. Off by default
-         * because cached data is then read from disk; use it when the data is much larger than memory. See
-         * journal/file-encoding.md.
-         */
+        /** Reads everything from the disk, and bypasses the page cache. */
         DIRECT
     }
 
     public StorageOptions withScanMode(ScanMode mode) {
-        return new StorageOptions(mode, directoryCacheBytes, scanBytesPerSecond, scanReadsPerSecond);
+        return new StorageOptions(mode, directoryCacheBytes, scanBytesPerSecond, scanReadsPerSecond, pageCacheBytes);
     }
 
     /** With {@link ScanMode#DIRECT}, limits make a fast disk behave as a slow one. */
     public StorageOptions withScanLimits(long bytesPerSecond, int readsPerSecond) {
-        return new StorageOptions(scanMode, directoryCacheBytes, bytesPerSecond, readsPerSecond);
+        return new StorageOptions(scanMode, directoryCacheBytes, bytesPerSecond, readsPerSecond, pageCacheBytes);
     }
 }

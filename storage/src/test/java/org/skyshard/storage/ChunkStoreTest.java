@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
@@ -72,18 +73,15 @@ class ChunkStoreTest {
     @ParameterizedTest
     @EnumSource(ScanMode.class)
     void scanReadsEachColumnOnce(ScanMode mode) {
-        try (ChunkStore store = new ChunkStore(root, new StorageOptions(mode, 10_000, 1L << 30, 100_000))) {
+        try (ChunkStore store = new ChunkStore(root, new StorageOptions(mode, 10_000, 1L << 30, 100_000, -1))) {
             List<Object> ids = new ArrayList<>();
             for (int chunk = 0; chunk < manifest.getChunkCount(); chunk++) {
-                try (ChunkVisit visit = store.openScan(manifest, chunk)) {
-                    visit.prefetch("epoch", new int[] {0});
-                    long bytesRead = visit.getBytesRead();
-                    ids.addAll(readColumn(visit.getTable("epoch"), 0));
-                    readColumn(visit.getTable("epoch"), 0);
-                    assertThat(visit.getBytesRead()).isEqualTo(bytesRead);
-                    assertThat(visit.getChildOffsets("epoch"))
-                            .hasSize(visit.getTable("star").getRowCount() + 1);
-                }
+                ScanStoreTest.executeScan(openScan(store, chunk, "epoch", 0), (data, _) -> {
+                    ids.addAll(readColumn(data.getTable("epoch"), 0));
+                    readColumn(data.getTable("epoch"), 0);
+                    assertThat(data.getChildOffsets("epoch"))
+                            .hasSize(data.getTable("star").getRowCount() + 1);
+                });
             }
             assertThat(ids).isEqualTo(release.children.stream().map(Row::id).toList());
             long columnBytes = manifest.getSchema()
@@ -91,7 +89,8 @@ class ChunkStoreTest {
                     .statistics()
                     .getFirst()
                     .byteCount();
-            assertThat(store.getScanBytesRead()).isBetween(columnBytes * 9 / 10, columnBytes);
+            // The column's size includes page headers, which are not read.
+            assertThat(store.getScanStore().getBytesRead()).isBetween(columnBytes * 8 / 10, columnBytes);
         }
     }
 
@@ -165,12 +164,12 @@ class ChunkStoreTest {
         Path path = root.resolve(manifest.getUnitFiles(DENSE_CHUNK).getFirst().name());
         byte[] original = Files.readAllBytes(path);
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(mode));
-                ChunkVisit prefetched = store.openScan(manifest, DENSE_CHUNK)) {
-            prefetched.prefetch("star", new int[] {1});
+                ChunkScan scan = openScan(store, DENSE_CHUNK, "star", 1)) {
+            ChunkData planned = scan.planSegment(0, _ -> true).data();
             Files.write(path, new byte[0]);
             assertThatThrownBy(() -> readDenseChunk(store)).isInstanceOf(CorruptFileException.class);
             if (mode == ScanMode.MAPPED) {
-                assertThatThrownBy(() -> readColumn(prefetched.getTable("star"), 1))
+                assertThatThrownBy(() -> readColumn(planned.getTable("star"), 1))
                         .isInstanceOf(CorruptFileException.class);
             }
         } finally {
@@ -223,11 +222,22 @@ class ChunkStoreTest {
     }
 
     private static List<List<Object>> readDenseChunk(ChunkStore store) {
-        try (ChunkVisit visit = store.openScan(manifest, DENSE_CHUNK)) {
-            return IntStream.range(0, 4)
-                    .mapToObj(column -> readColumn(visit.getTable("star"), column))
-                    .toList();
-        }
+        List<List<Object>> columns = new ArrayList<>();
+        ScanStoreTest.executeScan(
+                openScan(store, DENSE_CHUNK, "star", 0, 1, 2, 3),
+                (data, _) -> IntStream.range(0, 4)
+                        .forEach(column -> columns.add(readColumn(data.getTable("star"), column))));
+        return columns;
+    }
+
+    private static ChunkScan openScan(ChunkStore store, int chunk, String table, int... columns) {
+        return store.getScanStore()
+                .openScan(
+                        manifest,
+                        chunk,
+                        "star",
+                        List.of(ScanStoreTest.createDemand(table, columns)),
+                        new ScanSizes(64 << 20, 1));
     }
 
     private static List<Object> readColumn(TableData table, int column) {

@@ -88,17 +88,25 @@ final class StorageBenchmark {
 
     private static void scanColumns(ChunkStore store, ReleaseManifest manifest, int[] columns) {
         for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
-            try (ChunkVisit visit = store.openScan(manifest, chunk)) {
-                visit.prefetch("child", columns);
+            ChunkScan scan = store.getScanStore()
+                    .openScan(
+                            manifest,
+                            chunk,
+                            "parent",
+                            List.of(ScanStoreTest.createDemand("child", columns)),
+                            new ScanSizes(1 << 30, 1));
+            ScanStoreTest.executeScan(scan, (data, slice) -> {
                 List<ColumnReader> readers = Arrays.stream(columns)
-                        .mapToObj(visit.getTable("child")::openColumn)
+                        .mapToObj(data.getTable("child")::openColumn)
                         .toList();
-                for (int row = 0; row < CHILD_COUNT; row += BATCH_ROW_COUNT) {
+                int[] offsets = data.getChildOffsets("child");
+                int endRow = offsets[slice.slice().endRow()];
+                for (int row = offsets[slice.slice().firstRow()]; row < endRow; row += BATCH_ROW_COUNT) {
                     for (ColumnReader reader : readers) {
-                        reader.read(row, Math.min(BATCH_ROW_COUNT, CHILD_COUNT - row));
+                        reader.read(row, Math.min(BATCH_ROW_COUNT, endRow - row));
                     }
                 }
-            }
+            });
         }
     }
 

@@ -16,11 +16,11 @@ import org.skyshard.worker.convoy.ConvoySettings;
 
 /** Assembles a worker's services. */
 public final class WorkerNode implements AutoCloseable {
+    private static final int READS_PER_DISK = 8;
+
     private final NodeRuntime runtime;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
-    /** Has its own threads, for the queries whose slices are too long to share threads with others. */
-    private final ConvoyScheduler expensiveConvoys;
 
     private final Cache<String, Boolean> expensiveQueryIds =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
@@ -33,14 +33,17 @@ public final class WorkerNode implements AutoCloseable {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
         this.storage = new WorkerStorage(runtime);
+        long heapBytes = configuration.memoryBytes();
         ConvoySettings settings = new ConvoySettings(
                 configuration.settings().getInt("scan.threads", configuration.coreCount()),
-                configuration.settings().getBytes("scan.read_ahead", configuration.memoryBytes() / 8),
+                READS_PER_DISK,
+                configuration
+                        .settings()
+                        .getBytes("scan.read_ahead", Math.min(heapBytes / 4, (128 << 20) + heapBytes / 16)),
                 configuration.settings().getBoolean("scan.sharing", true),
                 configuration.settings().getBoolean("scan.idle_priority", false));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
-        this.convoys = new ConvoyScheduler(settings, counters);
-        this.expensiveConvoys = new ConvoyScheduler(settings, counters);
+        this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(runtime, storage, this::runChunkTask);
         this.taskService = new TaskService(executor);
@@ -57,8 +60,7 @@ public final class WorkerNode implements AutoCloseable {
         if (!expensive) {
             task.stopOnSliceOverrun(() -> expensiveQueryIds.put(queryId, true));
         }
-        (expensive ? expensiveConvoys : convoys)
-                .attach(task, fragment, storage.createLoader(task.getRequest().getManifestHash()));
+        convoys.attach(task, fragment, storage.getManifest(task.getRequest().getManifestHash()), expensive);
     }
 
     public void start() {
@@ -73,7 +75,6 @@ public final class WorkerNode implements AutoCloseable {
         ingest.close();
         executor.close();
         convoys.close();
-        expensiveConvoys.close();
         storage.close();
     }
 }

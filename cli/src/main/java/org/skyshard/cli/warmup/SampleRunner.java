@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.skyshard.common.chunk.Slice;
+import java.util.stream.IntStream;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
@@ -20,15 +20,19 @@ import org.skyshard.executor.SharedScan;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
+import org.skyshard.storage.ChunkScan;
+import org.skyshard.storage.ChunkScan.ScanSegment;
 import org.skyshard.storage.ChunkStore;
-import org.skyshard.storage.ChunkVisit;
 import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.SlicePlanner;
+import org.skyshard.storage.ScanDemand;
+import org.skyshard.storage.ScanSizes;
+import org.skyshard.storage.SegmentReads;
 import org.skyshard.storage.StorageOptions;
+import org.skyshard.worker.convoy.ScanDemands;
 
 /** Executes plans on a {@link SampleRelease} in the calling thread, with one shared scan as in a convoy. */
 final class SampleRunner implements AutoCloseable {
-    private static final int SLICE_ROW_COUNT = 65_536;
+    private static final ScanSizes SIZES = new ScanSizes(32 << 20, 1);
     private static final long MEMORY_BYTES = 128 << 20;
 
     private final Path root;
@@ -57,6 +61,7 @@ final class SampleRunner implements AutoCloseable {
     private void executeStages(List<Query> queries, int stageId) {
         List<Fragment> fragments = new ArrayList<>();
         List<FragmentInstance> instances = new ArrayList<>();
+        List<ScanDemand> demands = new ArrayList<>();
         List<FragmentInstance> riders = new ArrayList<>();
         try {
             for (Query query : queries) {
@@ -71,6 +76,7 @@ final class SampleRunner implements AutoCloseable {
                         fragment.createInstance((partition, batch) -> query.addOutput(stageId, partition, batch));
                 instances.add(instance);
                 if (stage.getKind() == Stage.Kind.CHUNKS) {
+                    demands.add(ScanDemands.createDemand(stage));
                     riders.add(instance);
                 } else {
                     for (int unit = 0; unit < Math.max(1, stage.getUnitCount()); unit++) {
@@ -78,7 +84,7 @@ final class SampleRunner implements AutoCloseable {
                     }
                 }
             }
-            scanChunk(riders);
+            scanChunk(riders, demands);
             for (FragmentInstance instance : instances) {
                 if (instance.getFailure() != null) {
                     throw instance.getFailure();
@@ -91,13 +97,17 @@ final class SampleRunner implements AutoCloseable {
         }
     }
 
-    private void scanChunk(List<FragmentInstance> riders) {
+    private void scanChunk(List<FragmentInstance> riders, List<ScanDemand> demands) {
         if (riders.isEmpty()) {
             return;
         }
-        try (ChunkVisit visit = store.openScan(manifest, 0)) {
-            for (Slice slice : SlicePlanner.findSlices(visit, "parent", List.of("child"), List.of(), SLICE_ROW_COUNT)) {
-                scan.execute(visit, slice, riders);
+        try (ChunkScan chunk = store.getScanStore().openScan(manifest, 0, "parent", demands, SIZES)) {
+            for (int index = 0; index < chunk.getSegmentBytes().length; index++) {
+                ScanSegment segment = chunk.planSegment(index, _ -> true);
+                try (SegmentReads reads = segment.reads()) {
+                    IntStream.range(0, reads.getReadCount()).forEach(reads::executeRead);
+                    segment.slices().forEach(slice -> scan.execute(segment.data(), slice.slice(), riders));
+                }
             }
         }
     }

@@ -33,7 +33,12 @@ public final class ParquetTable implements TableData {
      * columns of few rows. Threads that read different rows should each open their own.
      */
     public TableData openRowCopy() {
-        return new RowCopy(directory);
+        return new RowCopy(directory, null);
+    }
+
+    /** As {@link #openRowCopy()}, for a table of only the listed rows. */
+    public TableData openRowCopy(int[] rows) {
+        return new RowCopy(directory, rows);
     }
 
     @Override

@@ -22,12 +22,15 @@ final class RowCopy implements TableData {
     private static final int MAXIMUM_GAP_BYTES = 32 << 10;
 
     private final PageDirectory directory;
+    private final int @Nullable [] fileRows;
     private final int[] widths;
     private int rangeFirstRow;
     private @Nullable RowRecord[] rangeRecords = new RowRecord[0];
     private int loadedCount;
 
-    RowCopy(PageDirectory directory) {
+    /** @param fileRows the rows of the file that form this table, or null for all */
+    RowCopy(PageDirectory directory, int @Nullable [] fileRows) {
+        this.fileRows = fileRows;
         this.directory = directory;
         widths = new int[directory.getColumnCount()];
         Arrays.setAll(widths, column -> switch (directory.getType(column)) {
@@ -38,7 +41,7 @@ final class RowCopy implements TableData {
 
     @Override
     public int getRowCount() {
-        return directory.getRowCount();
+        return fileRows == null ? directory.getRowCount() : fileRows.length;
     }
 
     @Override
@@ -74,18 +77,25 @@ final class RowCopy implements TableData {
     }
 
     private boolean canJoinRead(int lastRow, int row) {
-        return directory.findPage(lastRow) == directory.findPage(row)
+        return fileRows == null
+                && directory.findPage(lastRow) == directory.findPage(row)
                 && (row == lastRow + 1
                         || directory.findRowExtent(lastRow + 1, row).length() <= MAXIMUM_GAP_BYTES);
     }
 
+    private Extent findExtent(int firstRow, int endRow) {
+        return fileRows == null
+                ? directory.findRowExtent(firstRow, endRow)
+                : directory.findRowExtent(fileRows[firstRow], fileRows[endRow - 1] + 1);
+    }
+
     private void readRecords(int firstRow, int endRow) {
-        Extent extent = directory.findRowExtent(firstRow, endRow);
+        Extent extent = findExtent(firstRow, endRow);
         byte[] bytes = new byte[(int) extent.length()];
         try {
             directory.reader.readRange(extent.offset(), bytes.length, bytes);
             for (int row = firstRow, start = 0; row < endRow; row++) {
-                int length = (int) directory.findRowExtent(row, row + 1).length();
+                int length = (int) findExtent(row, row + 1).length();
                 Checksums.verifyChecksum(
                         "row",
                         extent.offset() + start,

@@ -1,362 +1,264 @@
 package org.skyshard.worker.convoy;
 
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.LockSupport;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.cluster.EssentialThreadError;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.chunk.Slice;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.YieldRequest;
-import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.Fragment;
-import org.skyshard.worker.convoy.ChunkLoader.LoadedChunk;
+import org.skyshard.executor.SharedScan;
+import org.skyshard.storage.ChunkScan.ScanSegment;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.ScanSizes;
+import org.skyshard.storage.ScanStore;
+import org.skyshard.worker.convoy.StepDispatcher.Work;
+import org.skyshard.worker.schedule.ConvoyKey;
+import org.skyshard.worker.schedule.ConvoyPolicy;
+import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.ScheduleLimits;
+import org.skyshard.worker.schedule.Segment;
+import org.skyshard.worker.schedule.Step;
+import org.skyshard.worker.schedule.Visit;
 
-/**
- * Runs all of a worker's scans as convoys. Loader threads read chunks ahead of the scan threads, which take one slice
- * at a time from the convoy that has had the least of its share of processor time. While a convoy's chunks are cached, the scan
- * threads load them too.
- *
- * <p>One lock guards all scheduling state. Reading, executing, sealing and sending happen outside it.
- */
+/** Runs all of a worker's scans: it enters their chunks in a {@link ScanSchedule}, and performs its steps. Thread-safe. */
 public final class ConvoyScheduler implements AutoCloseable {
-    private static final int MAXIMUM_TIER = 2;
-
+    private final ScanStore store;
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
-    private final Map<Convoy.Key, Convoy> convoys = new LinkedHashMap<>();
-    private final ExecutorService backgroundThreads =
-            Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("convoy-io"));
-    private final SchedulerLock lock = new SchedulerLock(backgroundThreads);
-    private final Condition workAvailable = lock.createCondition();
-    private final ExecutorService scanThreads;
+    private final StepDispatcher dispatcher;
     private final WorkerBacklog backlog = new WorkerBacklog();
     private final TaskCompleter completer = new TaskCompleter(backlog);
-    /** The steps that seal closed partials. They go before slices, since an owner waits for them. */
-    private final Queue<Runnable> sealingSteps = new ArrayDeque<>();
 
-    private double virtualNanos;
-    private int unsharedConvoyCount;
+    // The dispatcher's lock guards these.
+    private final ScanSchedule schedule;
+    /** The tasks that may begin another chunk. */
+    private final Set<ScanTask> tasks = new LinkedHashSet<>();
 
-    public ConvoyScheduler(ConvoySettings settings, ConvoyCounters counters) {
+    private final Map<Visit, VisitRun> runs = new HashMap<>();
+    private final Map<ConvoyKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
+
+    public ConvoyScheduler(ScanStore store, ConvoySettings settings, ConvoyCounters counters) {
+        this.store = store;
         this.settings = settings;
         this.counters = counters;
-        this.scanThreads = Executors.newFixedThreadPool(
-                settings.threadCount(),
-                settings.idlePriority()
-                        ? ExecutionThreads.createIdleFactory("scan")
-                        : ExecutionThreads.createBulkFactory("scan"));
-        for (int i = 0; i < settings.threadCount(); i++) {
-            int threadIndex = i;
-            scanThreads.execute(() -> EssentialThreadError.runEssential(() -> runScanThread(threadIndex)));
-        }
+        SchedulerLock lock = new SchedulerLock();
+        schedule = new ScanSchedule(
+                new ScheduleLimits(settings.threadCount(), settings.readCount(), settings.bufferBytes()),
+                ConvoyPolicy.DEFAULT,
+                lock::getAcquisitionNanos);
+        dispatcher = new StepDispatcher(schedule, lock, settings, this::createWork);
+        dispatcher.startThreads();
     }
 
-    /** Adds a task to its convoy, and takes ownership of its prepared fragment. */
-    public void attach(RunningTask running, Fragment fragment, ChunkLoader loader) {
-        ScanTask task = new ScanTask(running, fragment, loader);
-        String sliceTable = task.stage.getSliceTable();
+    /**
+     * Adds a task, and takes ownership of its prepared fragment.
+     *
+     * @param expensive whether its slices are too long to share threads with those of ordinary scans
+     */
+    public void attach(RunningTask running, Fragment fragment, ReleaseManifest manifest, boolean expensive) {
+        ReleaseReader reader = new ReleaseReader(
+                store,
+                new ScanSizes(settings.bufferBytes(), settings.threadCount()),
+                manifest,
+                running.getStage().getSliceTable());
+        ScanTask task = new ScanTask(running, fragment, reader, schedule.getConvoys(), expensive, settings.sharing());
         running.reportBacklog(backlog::getNanos);
-        lock.runLocked(() -> joinConvoy(
-                task,
-                new Convoy.Key(
-                        running.getRequest().getManifestHash(),
-                        sliceTable,
-                        task.columns.includesChildOf(sliceTable),
-                        settings.sharing() ? 0 : --unsharedConvoyCount)));
-        running.setStopListener(() -> lock.runLocked(() -> detach(task)));
+        dispatcher.runLocked(() -> {
+            tasks.add(task);
+            task.requestChunks();
+            detachIfStarted(task);
+        });
+        running.setStopListener(() -> dispatcher.runLocked(() -> {
+            task.listParts().forEach(schedule::cancelRequest);
+            detachIfStarted(task);
+        }));
     }
 
     /** Gives up, for all queries together, some of the chunks of which the successor has a replica, and returns their count. */
     public int yieldChunks(YieldRequest request) {
-        RoaringBitmap candidates = UnitSets.decode(request.getChunks());
-        RoaringBitmap chunks = new RoaringBitmap();
-        lock.runLocked(() -> {
-            List<Convoy> releaseConvoys = convoys.values().stream()
-                    .filter(convoy -> convoy.key.manifestHash().equals(request.getManifestHash()))
-                    .toList();
-            releaseConvoys.forEach(convoy -> chunks.or(
-                    request.getForced()
-                            ? candidates
-                            : convoy.selectYieldedChunks(candidates, request.getSuccessorBacklogNanos())));
+        RoaringBitmap yielded = new RoaringBitmap();
+        dispatcher.runLocked(() -> {
+            RoaringBitmap candidates = UnitSets.decode(request.getChunks());
+            RoaringBitmap selected = request.getForced()
+                    ? candidates
+                    : schedule.getConvoys()
+                            .selectYieldedChunks(
+                                    request.getManifestHash(), candidates, request.getSuccessorBacklogNanos());
             boolean lasting = !request.getForced()
-                    && releaseConvoys.stream()
-                            .anyMatch(convoy -> Backlogs.isLasting(
-                                    convoy.estimateBacklogNanos(), request.getSuccessorBacklogNanos()));
-            for (Convoy convoy : releaseConvoys) {
-                for (ScanTask task : List.copyOf(convoy.tasks)) {
-                    yieldChunks(task, RoaringBitmap.and(chunks, task.pendingChunks), request.getSuccessorId(), lasting);
+                    && Backlogs.isLasting(schedule.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
+            for (ScanTask task : List.copyOf(tasks)) {
+                RoaringBitmap chunks = task.reader.manifest().getHash().equals(request.getManifestHash())
+                        ? task.removeChunks(selected)
+                        : new RoaringBitmap();
+                if (!chunks.isEmpty()) {
+                    yielded.or(chunks);
+                    task.referenceCount.incrementAndGet();
+                    dispatcher.runAfterRelease(
+                            () -> completer.yieldChunks(task, chunks, request.getSuccessorId(), lasting));
+                    detachIfStarted(task);
                 }
             }
-            backlog.update(convoys.values());
+            updateBacklog();
         });
-        counters.yieldedChunks().add(chunks.getCardinality());
-        return chunks.getCardinality();
-    }
-
-    private void yieldChunks(ScanTask task, RoaringBitmap chunks, String successorId, boolean lasting) {
-        if (chunks.isEmpty()) {
-            return;
-        }
-        task.pendingChunks.andNot(chunks);
-        task.referenceCount.incrementAndGet();
-        lock.executeAfterRelease(() -> completer.yieldChunks(task, chunks, successorId, lasting));
-        if (task.pendingChunks.isEmpty()) {
-            detach(task);
-        }
-    }
-
-    private void joinConvoy(ScanTask task, Convoy.Key key) {
-        Convoy convoy = convoys.computeIfAbsent(key, _ -> new Convoy(key, settings));
-        convoy.addTask(task);
-        task.convoy = convoy;
-        beginVisits(convoy);
-    }
-
-    /** Removes a task that needs no further visit. It ends when its open partials have. */
-    private void detach(ScanTask task) {
-        Convoy convoy = task.convoy;
-        if (convoy == null) {
-            return;
-        }
-        task.convoy = null;
-        convoy.tasks.remove(task);
-        removeIfUnused(convoy);
-        if (convoy.tasks.isEmpty()) {
-            backlog.update(convoys.values());
-        }
-        OpenPartial partial = task.closePartial();
-        if (partial != null) {
-            scheduleSealing(partial);
-        }
-        if (task.referenceCount.decrementAndGet() == 0) {
-            lock.executeAfterRelease(() -> completer.finishTask(task));
-        }
-    }
-
-    private void removeIfUnused(Convoy convoy) {
-        if (convoy.tasks.isEmpty() && convoy.openVisitCount == 0) {
-            convoys.remove(convoy.key, convoy);
-        }
-    }
-
-    private void beginVisits(Convoy convoy) {
-        long gatheringNanos = convoy.getGatheringNanos();
-        if (gatheringNanos > 0) {
-            resumeAfterGathering(convoy, gatheringNanos);
-            return;
-        }
-        while (convoy.needsReadAhead()) {
-            lock.executeAfterRelease(beginVisit(convoy));
-        }
-        if (convoy.hasScanThreadWork()) {
-            workAvailable.signal();
-        }
-    }
-
-    /** Returns the action that loads the visit's chunk. */
-    private Runnable beginVisit(Convoy convoy) {
-        ChunkVisit visit = convoy.beginVisit();
-        for (OpenPartial rider : visit.riders) {
-            if (rider.task.pendingChunks.isEmpty()) {
-                detach(rider.task);
-            }
-        }
-        return () -> loadChunk(visit);
-    }
-
-    private void resumeAfterGathering(Convoy convoy, long delayNanos) {
-        if (!convoy.gathering) {
-            convoy.gathering = true;
-            lock.executeAfterRelease(() -> {
-                LockSupport.parkNanos(delayNanos);
-                lock.runLocked(() -> {
-                    convoy.finishGathering();
-                    beginVisits(convoy);
-                });
-            });
-        }
-    }
-
-    private void loadChunk(ChunkVisit visit) {
-        Convoy convoy = visit.convoy;
-        long startNanos = System.nanoTime();
-        try {
-            visit.loaded = visit.getLoader().load(visit.chunk, convoy.key.sliceTable(), visit.columns);
-        } catch (RuntimeException | Error e) {
-            visit.failure = SkyshardException.classify(e);
-        }
-        LoadedChunk loaded = visit.loaded;
-        long loadNanos = System.nanoTime() - startNanos;
-        boolean executable = loaded != null && !loaded.slices().isEmpty();
-        lock.runLocked(() -> {
-            convoy.finishLoad(loadNanos);
-            if (executable) {
-                // A convoy that waited for the disk or for tasks gains no credit.
-                convoy.virtualNanos = Math.max(convoy.virtualNanos, virtualNanos);
-                convoy.readyVisits.add(visit);
-                workAvailable.signal();
-                beginVisits(convoy);
-            }
-        });
-        if (!executable) {
-            finishVisit(visit);
-        }
-    }
-
-    private void runScanThread(int threadIndex) {
-        SliceRunner runner = new SliceRunner(threadIndex);
-        try {
-            while (!Thread.interrupted()) {
-                takeWork(runner).run();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    /** Waits for a partial to seal, a slice to execute or a cached chunk to load. */
-    private Runnable takeWork(SliceRunner runner) throws InterruptedException {
-        lock.acquire();
-        try {
-            Runnable work = pollWork(runner);
-            while (work == null) {
-                workAvailable.await();
-                work = pollWork(runner);
-            }
-            if (!sealingSteps.isEmpty() || selectConvoy() != null) {
-                workAvailable.signal();
-            }
-            return work;
-        } finally {
-            lock.release();
-        }
-    }
-
-    private @Nullable Runnable pollWork(SliceRunner runner) {
-        Convoy convoy = sealingSteps.isEmpty() ? selectConvoy() : null;
-        if (convoy == null) {
-            return sealingSteps.poll();
-        }
-        return convoy.readyVisits.isEmpty() ? beginVisit(convoy) : beginSlice(convoy, runner);
-    }
-
-    private @Nullable Convoy selectConvoy() {
-        Convoy selected = null;
-        for (Convoy convoy : convoys.values()) {
-            if ((selected == null || convoy.virtualNanos < selected.virtualNanos) && convoy.hasScanThreadWork()) {
-                selected = convoy;
-            }
-        }
-        return selected;
-    }
-
-    private Runnable beginSlice(Convoy convoy, SliceRunner runner) {
-        virtualNanos = Math.max(virtualNanos, convoy.virtualNanos);
-        ChunkVisit visit = convoy.readyVisits.element();
-        LoadedChunk chunk = Objects.requireNonNull(visit.loaded);
-        Slice slice = chunk.slices().get(visit.startedSliceCount++);
-        if (visit.startedSliceCount == chunk.slices().size()) {
-            convoy.readyVisits.remove();
-        }
-        beginVisits(convoy);
-        return () -> executeSlice(runner, visit, chunk, slice);
-    }
-
-    private void executeSlice(SliceRunner runner, ChunkVisit visit, LoadedChunk chunk, Slice slice) {
-        long startNanos = System.nanoTime();
-        SkyshardException failure = runner.executeSlice(visit, chunk.data(), slice);
-        long nanos = System.nanoTime() - startNanos;
-        counters.scanNanos().add(nanos);
-        if (finishSlice(visit, runner, nanos, failure) == chunk.slices().size()) {
-            finishVisit(visit);
-        }
-    }
-
-    /** Returns the visit's count of finished slices. */
-    private int finishSlice(ChunkVisit visit, SliceRunner runner, long nanos, @Nullable SkyshardException failure) {
-        lock.acquire();
-        try {
-            runner.chargeTasks();
-            // Each query has an equal share of the processors, and a convoy has the shares of its riders.
-            visit.convoy.virtualNanos += (double) nanos / visit.riders.size();
-            if (failure != null) {
-                visit.failure = failure;
-            }
-            return ++visit.finishedSliceCount;
-        } finally {
-            lock.release();
-        }
-    }
-
-    private void finishVisit(ChunkVisit visit) {
-        if (visit.loaded != null) {
-            visit.loaded.release().run();
-        }
-        SkyshardException failure = visit.failure;
-        counters.chunkVisits().increment();
-        counters.chunkExecutions().add(visit.riders.size());
-        if (failure != null) {
-            for (OpenPartial rider : visit.riders) {
-                rider.task.referenceCount.incrementAndGet();
-                completer.failChunk(rider.task, visit.chunk, failure);
-            }
-        }
-
-        lock.runLocked(() -> {
-            for (OpenPartial rider : visit.riders) {
-                if (failure != null) {
-                    rider.chunks.remove(visit.chunk);
-                    rider.invalid |= visit.startedSliceCount > 0;
-                }
-                rider.closed |= rider.invalid || rider.task.isSealDue(rider);
-                if (--rider.unfinishedVisitCount == 0 && rider.closed) {
-                    scheduleSealing(rider);
-                }
-            }
-            Convoy convoy = visit.convoy;
-            convoy.finishVisit(visit);
-            splitOffOutlier(convoy);
-            beginVisits(convoy);
-            removeIfUnused(convoy);
-            backlog.update(convoys.values());
-        });
-        // An idle worker asks with a task's last event instead.
-        if (backlog.getNanos() > 0 && backlog.tryRequestChunks()) {
-            visit.riders.getLast().task.running.requestChunks();
-        }
-    }
-
-    private void splitOffOutlier(Convoy convoy) {
-        Convoy.Key key = convoy.key;
-        ScanTask outlier = convoy.findOutlier();
-        if (outlier != null && key.tier() < MAXIMUM_TIER) {
-            counters.outlierTasks().increment();
-            convoy.tasks.remove(outlier);
-            joinConvoy(
-                    outlier, new Convoy.Key(key.manifestHash(), key.sliceTable(), key.readsChildren(), key.tier() + 1));
-        }
-    }
-
-    private void scheduleSealing(OpenPartial partial) {
-        sealingSteps.addAll(completer.createSealingSteps(partial));
-        workAvailable.signal();
+        counters.yieldedChunks().add(yielded.getCardinality());
+        return yielded.getCardinality();
     }
 
     @Override
     public void close() {
-        scanThreads.shutdownNow();
-        backgroundThreads.shutdownNow();
+        dispatcher.close();
+    }
+
+    /** Removes a task that needs no further visit. It ends when its open partials have. */
+    private void detachIfStarted(ScanTask task) {
+        if (task.needsVisit() || !tasks.remove(task)) {
+            return;
+        }
+        if (tasks.isEmpty()) {
+            updateBacklog();
+        }
+        OpenPartial partial = task.closePartial();
+        if (partial != null) {
+            dispatcher.runUrgently(completer.createSealingSteps(partial));
+        }
+        if (task.referenceCount.decrementAndGet() == 0) {
+            dispatcher.runAfterRelease(() -> completer.finishTask(task));
+        }
+    }
+
+    private void updateBacklog() {
+        sharedScans.keySet().removeIf(key -> !schedule.getConvoys().hasConvoy(key));
+        backlog.update(schedule.estimateBacklogNanos());
+    }
+
+    private Work createWork(Step step) {
+        return switch (step) {
+            case Step.Open(Visit visit) -> createOpenWork(visit);
+            case Step.Plan(Segment segment) -> createPlanWork(segment, getRun(segment.visit));
+            case Step.Read(Segment segment, int index) -> createReadWork(segment, getRun(segment.visit), index);
+            case Step.Execute(Segment segment, int index) -> createExecuteWork(segment, getRun(segment.visit), index);
+            case Step.Release(Segment segment) -> createReleaseWork(segment, getRun(segment.visit));
+            case Step.Close(Visit visit) -> createCloseWork(visit, getRun(visit));
+        };
+    }
+
+    private VisitRun getRun(Visit visit) {
+        return Objects.requireNonNull(runs.get(visit));
+    }
+
+    private Work createOpenWork(Visit visit) {
+        VisitRun run = new VisitRun(
+                visit, sharedScans.computeIfAbsent(visit.getKey(), _ -> new SharedScan[settings.threadCount()]));
+        runs.put(visit, run);
+        run.riders.forEach(rider -> detachIfStarted(rider.getTask()));
+        return _ -> performStep(visit, run, () -> schedule.finishOpen(visit, new long[0]), () -> {
+            long[] segmentBytes = run.openScan();
+            return () -> schedule.finishOpen(visit, segmentBytes);
+        });
+    }
+
+    private Work createPlanWork(Segment segment, VisitRun run) {
+        return _ -> performStep(segment.visit, run, () -> schedule.finishPlan(segment, 0, 0, 0), () -> {
+            ScanSegment plan = run.planSegment(segment.index);
+            return () -> schedule.finishPlan(
+                    segment,
+                    plan.reads().getBufferBytes(),
+                    plan.reads().getReadCount(),
+                    plan.slices().size());
+        });
+    }
+
+    private Work createReadWork(Segment segment, VisitRun run, int readIndex) {
+        return _ -> performStep(segment.visit, run, () -> schedule.finishRead(segment, 0), () -> {
+            long byteCount = run.executeRead(segment.index, readIndex);
+            return () -> schedule.finishRead(segment, byteCount);
+        });
+    }
+
+    private Work createExecuteWork(Segment segment, VisitRun run, int sliceIndex) {
+        return threadIndex -> performStep(segment.visit, run, () -> schedule.finishExecute(segment, 0), () -> {
+            SliceRunner runner = new SliceRunner(run, segment, threadIndex);
+            long nanos = runner.executeSlice(sliceIndex);
+            counters.scanNanos().add(nanos);
+            return () -> {
+                runner.chargeRiders(schedule);
+                schedule.finishExecute(segment, nanos);
+            };
+        });
+    }
+
+    private Work createReleaseWork(Segment segment, VisitRun run) {
+        return _ -> {
+            run.releaseSegment(segment.index);
+            return () -> counters.outlierTasks().add(schedule.finishRelease(segment) ? 1 : 0);
+        };
+    }
+
+    private Work createCloseWork(Visit visit, VisitRun run) {
+        return _ -> {
+            run.closeScan();
+            counters.chunkVisits().increment();
+            SkyshardException failure = run.failure;
+            if (failure != null) {
+                for (Rider rider : run.riders) {
+                    rider.getTask().referenceCount.incrementAndGet();
+                    completer.failChunk(rider.getTask(), visit.chunk, failure);
+                }
+            }
+            return () -> finishVisit(visit, run);
+        };
+    }
+
+    /** Returns the completion that {@code step} returns. If it throws, the visit is aborted and {@code failedCompletion} runs. */
+    private Runnable performStep(Visit visit, VisitRun run, Runnable failedCompletion, Supplier<Runnable> step) {
+        try {
+            return step.get();
+        } catch (RuntimeException | Error e) {
+            run.failure = SkyshardException.classify(e);
+            return () -> {
+                schedule.abortVisit(visit);
+                failedCompletion.run();
+            };
+        }
+    }
+
+    private void finishVisit(Visit visit, VisitRun run) {
+        runs.remove(visit);
+        schedule.finishClose(visit);
+        for (Rider rider : run.riders) {
+            switch (rider) {
+                case OpenPartial partial -> finishChunk(partial, visit.chunk, run);
+                case PrefilterRun prefilter -> {
+                    prefilter.scheduleChunk(visit.chunk, run.failure == null);
+                    detachIfStarted(prefilter.getTask());
+                }
+            }
+        }
+        updateBacklog();
+        // An idle worker asks with a task's last event instead.
+        if (backlog.getNanos() > 0 && backlog.tryRequestChunks()) {
+            dispatcher.runAfterRelease(run.riders.getLast().getTask().running::requestChunks);
+        }
+    }
+
+    private void finishChunk(OpenPartial partial, int chunk, VisitRun run) {
+        counters.chunkExecutions().increment();
+        if (run.failure != null) {
+            partial.chunks.remove(chunk);
+            partial.invalid |= run.executed;
+        }
+        partial.closed |= partial.invalid || partial.task.isSealDue(partial);
+        if (--partial.unfinishedVisitCount == 0 && partial.closed) {
+            dispatcher.runUrgently(completer.createSealingSteps(partial));
+        }
     }
 }

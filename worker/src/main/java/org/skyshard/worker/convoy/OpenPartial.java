@@ -15,7 +15,7 @@ import org.skyshard.executor.FragmentInstance;
  * The non-final fields and {@code chunks} are guarded by the scheduler's lock. Instance i belongs to thread i while a
  * visit is unfinished.
  */
-final class OpenPartial {
+final class OpenPartial implements Rider {
     final ScanTask task;
     final PartialWriter writer;
     final RoaringBitmap chunks = new RoaringBitmap();
@@ -37,7 +37,28 @@ final class OpenPartial {
         this.instances = new FragmentInstance[threadCount];
     }
 
-    FragmentInstance getInstance(int threadIndex) {
+    @Override
+    public ScanTask getTask() {
+        return task;
+    }
+
+    @Override
+    public boolean isActive() {
+        return !task.running.isStopped();
+    }
+
+    @Override
+    public void addExecutionNanos(long nanos) {
+        executionNanos.addAndGet(nanos);
+    }
+
+    @Override
+    public void recordFailure(Throwable failure) {
+        task.running.fail(failure);
+    }
+
+    @Override
+    public FragmentInstance getInstance(int threadIndex) {
         FragmentInstance instance = instances[threadIndex];
         if (instance == null) {
             instance = fragment.createInstance(writer);

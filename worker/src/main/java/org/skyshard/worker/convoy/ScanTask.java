@@ -1,5 +1,6 @@
 package org.skyshard.worker.convoy;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -7,40 +8,108 @@ import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.Fragment;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
+import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.ScanDemand;
+import org.skyshard.worker.schedule.ConvoyKey;
+import org.skyshard.worker.schedule.Convoys;
 
 /** One query's share of the convoys: the chunks that it still needs here. Guarded by the scheduler's lock. */
 final class ScanTask {
     private static final long MINIMUM_RESULT_PARTIAL_BYTES = 8 << 20;
     private static final long MAXIMUM_PARTIAL_BYTES = 128 << 20;
 
+    private static final int MINIMUM_WIDE_COLUMN_COUNT = 128;
+    private static final AtomicInteger UNSHARED_TIER = new AtomicInteger();
+
     final RunningTask running;
     final Stage stage;
-    final ColumnSet columns;
-    final RoaringBitmap pendingChunks;
-    final ChunkLoader loader;
+    final ReleaseReader reader;
+    final int chunkCount;
+    final TaskPart allRows;
+    final @Nullable LateMaterialization late;
     /** One for the pending chunks, one for each open partial and one for each unsent notice. Zero ends the task. */
     final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    final Fragment fragment;
-    /** Null once no chunk is pending. */
-    @Nullable
-    Convoy convoy;
-
-    final TaskCost cost = new TaskCost();
-
+    private final Fragment fragment;
+    private final Convoys convoys;
+    private final boolean expensive;
+    private final boolean sharing;
+    private final boolean wide;
     private @Nullable OpenPartial openPartial;
     private long earlierPartialBytes;
 
-    ScanTask(RunningTask running, Fragment fragment, ChunkLoader loader) {
+    /** Needs no lock. */
+    ScanTask(
+            RunningTask running,
+            Fragment fragment,
+            ReleaseReader reader,
+            Convoys convoys,
+            boolean expensive,
+            boolean sharing) {
         this.running = running;
-        this.stage = running.getStage();
-        this.columns = ColumnSet.collect(stage);
-        this.pendingChunks = running.getUnits();
         this.fragment = fragment;
-        this.loader = loader;
+        this.reader = reader;
+        this.convoys = convoys;
+        this.expensive = expensive;
+        this.sharing = sharing;
+        stage = running.getStage();
+        chunkCount = running.getUnits().getCardinality();
+        ScanDemand demand = ScanDemands.createDemand(stage);
+        List<ColumnCost> columns = reader.getColumnCosts(demand, chunkCount);
+        ConvoyKey key = createKey(demand, columns, true);
+        wide = key.wide();
+        allRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, key, columns);
+        late = LateMaterialization.create(this, columns, convoys);
     }
 
-    /** Moves a pending chunk into the open partial, which it returns. */
+    ConvoyKey createKey(ScanDemand demand, List<ColumnCost> columns, boolean shared) {
+        return new ConvoyKey(
+                reader.manifest().getHash(),
+                reader.sliceTable(),
+                !demand.sliceColumns().keySet().stream().allMatch(reader.sliceTable()::equals),
+                columns.size() >= MINIMUM_WIDE_COLUMN_COUNT,
+                expensive,
+                shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE);
+    }
+
+    List<TaskPart> listParts() {
+        return late == null ? List.of(allRows) : List.of(allRows, late.prefilter, late.selectedRows);
+    }
+
+    /** Makes the task's chunks pending. */
+    void requestChunks() {
+        if (late == null) {
+            convoys.addChunks(allRows, running.getUnits());
+        } else {
+            late.addChunks(running.getUnits(), wide);
+        }
+    }
+
+    /** Removes those of the chunks that are in no open visit and not finished, and returns them. */
+    RoaringBitmap removeChunks(RoaringBitmap chunks) {
+        RoaringBitmap removed = new RoaringBitmap();
+        listParts().forEach(part -> removed.or(convoys.removeChunks(part, chunks)));
+        if (late != null) {
+            removed.or(late.removeChunks(chunks));
+            late.continueTrial();
+        }
+        return removed;
+    }
+
+    boolean needsVisit() {
+        return allRows.hasPendingChunks()
+                || late != null && (late.prefilter.hasUnfinishedChunks() || late.selectedRows.hasPendingChunks());
+    }
+
+    /** Needs no lock. */
+    void closeFragments() {
+        fragment.close();
+        if (late != null) {
+            late.fragment.close();
+        }
+    }
+
+    /** Adds a chunk to the open partial, which it returns. */
     OpenPartial beginChunk(int chunk, int threadCount) {
         OpenPartial partial = openPartial;
         if (partial == null || partial.closed) {
@@ -49,7 +118,6 @@ final class ScanTask {
             referenceCount.incrementAndGet();
             openPartial = partial;
         }
-        pendingChunks.remove(chunk);
         partial.chunks.add(chunk);
         partial.unfinishedVisitCount++;
         return partial;

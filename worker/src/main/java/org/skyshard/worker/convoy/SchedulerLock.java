@@ -2,7 +2,6 @@ package org.skyshard.worker.convoy;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -15,11 +14,12 @@ final class SchedulerLock {
     private static final long MAXIMUM_SPIN_NANOS = 50_000;
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Executor executor;
     private final List<Runnable> deferredActions = new ArrayList<>();
+    private long acquisitionNanos = System.nanoTime();
 
-    SchedulerLock(Executor executor) {
-        this.executor = executor;
+    /** Returns a time that is constant within a critical section, so that all its decisions agree. Requires the lock. */
+    long getAcquisitionNanos() {
+        return acquisitionNanos;
     }
 
     Condition createCondition() {
@@ -27,6 +27,23 @@ final class SchedulerLock {
     }
 
     void acquire() {
+        spinAndLock();
+        acquisitionNanos = System.nanoTime();
+    }
+
+    /** Releases the lock until a signal, or just to run the deferred actions if there are any. */
+    @SuppressWarnings("WaitNotInLoop")
+    void awaitChange(Condition condition) throws InterruptedException {
+        if (deferredActions.isEmpty()) {
+            condition.await();
+            acquisitionNanos = System.nanoTime();
+        } else {
+            release();
+            acquire();
+        }
+    }
+
+    private void spinAndLock() {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < MAXIMUM_SPIN_NANOS) {
             if (!lock.isLocked() && lock.tryLock()) {
@@ -41,11 +58,11 @@ final class SchedulerLock {
         List<Runnable> actions = List.copyOf(deferredActions);
         deferredActions.clear();
         lock.unlock();
-        actions.forEach(executor::execute);
+        actions.forEach(Runnable::run);
     }
 
-    /** Submits the action to the executor at the next {@link #release}. Requires the lock. */
-    void executeAfterRelease(Runnable action) {
+    /** Runs the action after the next {@link #release}. Requires the lock. */
+    void runAfterRelease(Runnable action) {
         deferredActions.add(action);
     }
 

@@ -2,84 +2,83 @@ package org.skyshard.worker.convoy;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.chunk.ChunkData;
-import org.skyshard.common.chunk.Slice;
 import org.skyshard.exchange.task.SliceTimer;
 import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
 import org.skyshard.executor.SharedScan;
+import org.skyshard.storage.ChunkScan.ScanSegment;
+import org.skyshard.storage.ChunkScan.ScanSlice;
+import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.Segment;
 
-/** Executes slices on one scan thread, for the riders that are still running. */
+/** Executes one slice on a scan thread, for the riders that are still active. */
 final class SliceRunner {
+    private final VisitRun run;
+    private final Segment segment;
     private final int threadIndex;
-    private final List<OpenPartial> riders = new ArrayList<>();
-    private long[] riderNanos = new long[0];
+    private final List<Integer> riderIndexes = new ArrayList<>();
+    private final List<Long> riderNanos = new ArrayList<>();
     private int rowCount;
 
-    SliceRunner(int threadIndex) {
+    SliceRunner(VisitRun run, Segment segment, int threadIndex) {
+        this.run = run;
+        this.segment = segment;
         this.threadIndex = threadIndex;
     }
 
-    /** Returns the failure to read the chunk, if any. A rider's own failure stops only its task. */
-    @Nullable
-    SkyshardException executeSlice(ChunkVisit visit, ChunkData chunk, Slice slice) {
-        List<FragmentInstance> instances = getInstances(visit);
-        riderNanos = instances.stream()
+    /** Returns the time taken, and throws a failure to read the chunk. A rider's own failure stops only that rider. */
+    long executeSlice(int sliceIndex) {
+        long startNanos = System.nanoTime();
+        ScanSegment data = run.getSegment(segment.index);
+        ScanSlice slice = data.slices().get(sliceIndex);
+        rowCount = slice.slice().endRow() - slice.slice().firstRow();
+        List<FragmentInstance> instances = getInstances(slice);
+        long[] previousNanos = instances.stream()
                 .mapToLong(FragmentInstance::getExecutionNanos)
                 .toArray();
-        rowCount = slice.endRow() - slice.firstRow();
-        SkyshardException chunkFailure = null;
-        try {
-            if (!instances.isEmpty()) {
-                SliceTimer.runSlice(() -> getSharedScan(visit.convoy).execute(chunk, slice, instances));
-            }
-        } catch (RuntimeException | Error e) {
-            visit.convoy.sharedScans[threadIndex] = null;
-            chunkFailure = SkyshardException.classify(e);
+        if (!instances.isEmpty()) {
+            SharedScan previous = run.sharedScans[threadIndex];
+            SharedScan scan = previous == null ? Fragments.createSharedScan() : previous;
+            // A scan that throws is not used again.
+            run.sharedScans[threadIndex] = null;
+            run.executed = true;
+            SliceTimer.runSlice(() -> scan.execute(data.data(), slice.slice(), instances));
+            run.sharedScans[threadIndex] = scan;
         }
         for (int i = 0; i < instances.size(); i++) {
-            riderNanos[i] = instances.get(i).getExecutionNanos() - riderNanos[i];
-            riders.get(i).executionNanos.addAndGet(riderNanos[i]);
-            riders.get(i).task.running.recordProgress();
+            Rider rider = run.riders.get(riderIndexes.get(i));
+            riderNanos.add(instances.get(i).getExecutionNanos() - previousNanos[i]);
+            rider.addExecutionNanos(riderNanos.getLast());
+            rider.getTask().running.recordProgress();
             SkyshardException failure = instances.get(i).getFailure();
-            if (failure != null && chunkFailure == null) {
-                riders.get(i).task.running.fail(failure);
+            if (failure != null) {
+                rider.recordFailure(failure);
             }
         }
-        return chunkFailure;
+        return System.nanoTime() - startNanos;
     }
 
-    /** Adds the last slice's cost to its riders' tasks. Requires the scheduler's lock. */
-    void chargeTasks() {
-        for (int i = 0; i < riders.size(); i++) {
-            riders.get(i).task.cost.addSlice(riderNanos[i], rowCount);
+    /** Requires the scheduler's lock. */
+    void chargeRiders(ScanSchedule schedule) {
+        for (int i = 0; i < riderNanos.size(); i++) {
+            schedule.chargeRider(segment.visit.riders.get(riderIndexes.get(i)), riderNanos.get(i), rowCount);
         }
-        riders.clear();
     }
 
-    private List<FragmentInstance> getInstances(ChunkVisit visit) {
-        List<FragmentInstance> instances = new ArrayList<>(visit.riders.size());
-        for (OpenPartial rider : visit.riders) {
-            if (!rider.task.running.isStopped()) {
-                try {
+    private List<FragmentInstance> getInstances(ScanSlice slice) {
+        List<FragmentInstance> instances = new ArrayList<>(run.riders.size());
+        slice.demandIndexes().stream().forEach(index -> {
+            Rider rider = run.riders.get(index);
+            try {
+                if (rider.isActive()) {
                     instances.add(rider.getInstance(threadIndex));
-                    riders.add(rider);
-                } catch (RuntimeException | Error e) {
-                    rider.task.running.fail(e);
+                    riderIndexes.add(index);
                 }
+            } catch (RuntimeException | Error e) {
+                rider.recordFailure(e);
             }
-        }
+        });
         return instances;
-    }
-
-    private SharedScan getSharedScan(Convoy convoy) {
-        SharedScan scan = convoy.sharedScans[threadIndex];
-        if (scan == null) {
-            scan = Fragments.createSharedScan();
-            convoy.sharedScans[threadIndex] = scan;
-        }
-        return scan;
     }
 }

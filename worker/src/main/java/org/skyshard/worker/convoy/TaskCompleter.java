@@ -73,7 +73,7 @@ final class TaskCompleter {
     }
 
     void finishTask(ScanTask task) {
-        task.fragment.close();
+        task.closeFragments();
         task.running.finish(backlog.tryRequestChunks());
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.worker.convoy;
 
-import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /** The time that a worker needs for its pending chunks, and the rate at which it asks for more. Thread-safe. */
@@ -13,17 +12,12 @@ final class WorkerBacklog {
     private long idleCount;
     private long requestedIdleCount;
 
-    /** Requires the scheduler's lock. */
-    synchronized void update(Collection<Convoy> convoys) {
-        long longestNanos = 0;
-        for (Convoy convoy : convoys) {
-            longestNanos = Math.max(longestNanos, convoy.estimateBacklogNanos());
-        }
-        idleCount += longestNanos == 0 && nanos != 0 ? 1 : 0;
-        if (nanos == 0 && longestNanos != 0) {
+    synchronized void update(long backlogNanos) {
+        idleCount += backlogNanos == 0 && nanos != 0 ? 1 : 0;
+        if (nanos == 0 && backlogNanos != 0) {
             requestNanos = System.nanoTime();
         }
-        nanos = longestNanos;
+        nanos = backlogNanos;
     }
 
     long getNanos() {

@@ -1,6 +1,6 @@
-package org.skyshard.worker.convoy;
+package org.skyshard.worker.schedule;
 
-/** A task's execution time and rows within the {@link OutlierDetector}'s window. Guarded by the scheduler's lock. */
+/** A task's execution time and rows within the {@link OutlierDetector}'s window. */
 final class TaskCost {
     private long executionNanos;
     private long rowCount;

@@ -1,4 +1,4 @@
-package org.skyshard.worker.convoy;
+package org.skyshard.worker.schedule;
 
 import java.util.Comparator;
 import java.util.List;
@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the task that is so expensive that it holds its convoy back. Costs are compared within short windows, since code that
- * is not compiled yet looks expensive for a few seconds. Guarded by the scheduler's lock.
+ * is not compiled yet looks expensive for a few seconds.
  */
 final class OutlierDetector {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -15,7 +15,9 @@ final class OutlierDetector {
     private static final double COST_RATIO = 12;
 
     private static final double COST_SHARE = 0.4;
-    private static final double THREAD_SHARE = 0.15;
+    private static final double CACHED_THREAD_SHARE = 0.15;
+    /** Below this share the disk, not the outlier, limits an uncached convoy. */
+    private static final double UNCACHED_THREAD_SHARE = 0.5;
 
     /** A second convoy repeats the reads, so it takes more successive windows if they go to the disk. */
     private static final int CACHED_WINDOW_COUNT = 2;
@@ -38,7 +40,9 @@ final class OutlierDetector {
         if (nanos - windowStartNanos < WINDOW_NANOS) {
             return -1;
         }
-        TaskCost candidate = findCandidate(tasks, nanos - windowStartNanos);
+        TaskCost candidate = findCandidate(
+                tasks,
+                (cached ? CACHED_THREAD_SHARE : UNCACHED_THREAD_SHARE) * threadCount * (nanos - windowStartNanos));
         windowStartNanos = nanos;
         tasks.forEach(TaskCost::reset);
         suspectWindowCount = candidate == suspect ? suspectWindowCount + 1 : 1;
@@ -48,7 +52,7 @@ final class OutlierDetector {
                 : -1;
     }
 
-    private @Nullable TaskCost findCandidate(List<TaskCost> tasks, long windowNanos) {
+    private @Nullable TaskCost findCandidate(List<TaskCost> tasks, double minimumNanos) {
         List<TaskCost> measured = tasks.stream()
                 .filter(TaskCost::isMeasured)
                 .sorted(Comparator.comparingDouble(TaskCost::getNanosPerRow))
@@ -58,7 +62,7 @@ final class OutlierDetector {
         }
         TaskCost costliest = measured.getLast();
         double cost = costliest.getNanosPerRow();
-        boolean outlier = costliest.getExecutionNanos() > THREAD_SHARE * threadCount * windowNanos
+        boolean outlier = costliest.getExecutionNanos() > minimumNanos
                 && cost > COST_RATIO * measured.get((measured.size() - 1) / 2).getNanosPerRow()
                 && cost
                         > COST_SHARE

@@ -1,4 +1,4 @@
-package org.skyshard.worker.convoy;
+package org.skyshard.worker.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,37 @@
+package org.skyshard.worker.convoy;
+
+import java.util.BitSet;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.storage.ChunkScan;
+import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.RowConstraint;
+import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.ScanDemand;
+import org.skyshard.storage.ScanSizes;
+import org.skyshard.storage.ScanStore;
+
+/** Opens scans of the chunks of one release's partitioned table and its children. Thread-safe. */
+record ReleaseReader(ScanStore store, ScanSizes sizes, ReleaseManifest manifest, String sliceTable) {
+    List<ColumnCost> getColumnCosts(ScanDemand demand, int chunkCount) {
+        return store.getColumnCosts(manifest, demand, chunkCount);
+    }
+
+    ChunkScan openScan(int chunk, List<ScanDemand> demands) {
+        return store.openScan(manifest, chunk, sliceTable, demands, sizes);
+    }
+
+    /** @param parentRows includes the parent row count to select the orphans */
+    ChunkScan openRows(int chunk, ScanDemand demand, RoaringBitmap parentRows) {
+        int rowCount = manifest.getRowCount(chunk, sliceTable);
+        int[] rows = parentRows.stream()
+                .map(row -> row == rowCount ? RowLocation.ORPHANS : row)
+                .toArray();
+        return store.openRows(manifest, chunk, demand, new RowConstraint.Rows(sliceTable, rows), sizes);
+    }
+
+    BitSet findParentRows(int chunk, String table, BitSet rows) {
+        return table.equals(sliceTable) ? rows : store.findParentRows(manifest, chunk, table, rows);
+    }
+}

@@ -1,0 +1,160 @@
+package org.skyshard.worker.convoy;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.EssentialThreadError;
+import org.skyshard.exchange.task.ExecutionThreads;
+import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.Step;
+
+/**
+ * Runs a schedule's steps: those that may wait for the disk on disk threads, and the others on two sets of scan threads. One lock
+ * guards all scheduling state. Reading, executing, sealing and sending happen outside it.
+ */
+final class StepDispatcher implements AutoCloseable {
+    interface Work {
+        /** Runs without the lock, and returns the action that finishes the work under it. Disk threads have index -1. */
+        Runnable performWork(int threadIndex);
+    }
+
+    private final ScanSchedule schedule;
+    private final ConvoySettings settings;
+    private final Function<Step, Work> workFactory;
+    private final ThreadPoolExecutor diskThreads;
+    private final ExecutorService scanThreads;
+    private final SchedulerLock lock;
+    private final Condition workAvailable;
+    private final Condition expensiveWorkAvailable;
+    private final Queue<Runnable> urgentActions = new ArrayDeque<>();
+    private boolean timerRunning;
+
+    /** @param workFactory is called under the lock, in the critical section that polled the step */
+    StepDispatcher(
+            ScanSchedule schedule, SchedulerLock lock, ConvoySettings settings, Function<Step, Work> workFactory) {
+        this.schedule = schedule;
+        this.settings = settings;
+        this.workFactory = workFactory;
+        int diskThreadCount = 2 * settings.readCount() + 2;
+        diskThreads = new ThreadPoolExecutor(
+                diskThreadCount,
+                diskThreadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                ExecutionThreads.createInteractiveFactory("scan-disk"),
+                new ThreadPoolExecutor.DiscardPolicy());
+        scanThreads = Executors.newCachedThreadPool(
+                settings.idlePriority()
+                        ? ExecutionThreads.createIdleFactory("scan")
+                        : ExecutionThreads.createBulkFactory("scan"));
+        this.lock = lock;
+        workAvailable = lock.createCondition();
+        expensiveWorkAvailable = lock.createCondition();
+    }
+
+    void startThreads() {
+        // A thread inherits the operating-system priority of its creator, so no scan thread may create these.
+        diskThreads.prestartAllCoreThreads();
+        for (int i = 0; i < 2 * settings.threadCount(); i++) {
+            int index = i;
+            scanThreads.execute(
+                    () -> EssentialThreadError.runEssential(() -> runScanThread(index / 2, index % 2 == 1)));
+        }
+    }
+
+    /** Runs an action that changes the schedule, and starts the steps that follow from it. */
+    void runLocked(Runnable action) {
+        lock.runLocked(() -> {
+            action.run();
+            startSteps();
+        });
+    }
+
+    /** Runs an action on a disk thread. Requires the lock. */
+    void runAfterRelease(Runnable action) {
+        lock.runAfterRelease(() -> diskThreads.execute(() -> EssentialThreadError.runEssential(action)));
+    }
+
+    /** Runs the actions on scan threads, before any further slice. Requires the lock. */
+    void runUrgently(List<Runnable> actions) {
+        urgentActions.addAll(actions);
+    }
+
+    @Override
+    public void close() {
+        scanThreads.shutdownNow();
+        diskThreads.shutdownNow();
+    }
+
+    private void startSteps() {
+        for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
+            Work work = workFactory.apply(step);
+            runAfterRelease(() -> runLocked(work.performWork(-1)));
+        }
+        if (!urgentActions.isEmpty() || schedule.hasScanStep(false)) {
+            workAvailable.signal();
+        }
+        if (schedule.hasScanStep(true)) {
+            expensiveWorkAvailable.signal();
+        }
+        long delayNanos = timerRunning ? 0 : schedule.getGatheringNanos();
+        if (delayNanos > 0) {
+            timerRunning = true;
+            runAfterRelease(() -> {
+                LockSupport.parkNanos(delayNanos);
+                runLocked(() -> timerRunning = false);
+            });
+        }
+    }
+
+    private void runScanThread(int threadIndex, boolean expensive) {
+        try {
+            Runnable completion = () -> {};
+            while (!Thread.interrupted()) {
+                completion = exchangeWork(completion, expensive).performWork(threadIndex);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Finishes the previous work and waits for the next. */
+    private Work exchangeWork(Runnable completion, boolean expensive) throws InterruptedException {
+        lock.acquire();
+        try {
+            completion.run();
+            while (true) {
+                Work work = pollWork(expensive);
+                startSteps();
+                if (work != null) {
+                    return work;
+                }
+                lock.awaitChange(expensive ? expensiveWorkAvailable : workAvailable);
+            }
+        } finally {
+            lock.release();
+        }
+    }
+
+    private @Nullable Work pollWork(boolean expensive) {
+        Runnable action = expensive ? null : urgentActions.poll();
+        if (action != null) {
+            return _ -> {
+                action.run();
+                return () -> {};
+            };
+        }
+        Step step = schedule.pollScanStep(expensive);
+        return step == null ? null : workFactory.apply(step);
+    }
+}

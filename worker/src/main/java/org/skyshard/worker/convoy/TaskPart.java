@@ -1,0 +1,30 @@
+package org.skyshard.worker.convoy;
+
+import java.util.List;
+import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.ScanDemand;
+import org.skyshard.worker.schedule.ConvoyKey;
+import org.skyshard.worker.schedule.ScanRequest;
+
+/** The chunks that a task reads in one way. */
+final class TaskPart extends ScanRequest {
+    enum Kind {
+        /** Executes the task's stage on all rows that its constraints allow. */
+        ALL_ROWS,
+        /** Executes its {@link Prefilter}. The chunk then moves to one of the other parts. */
+        PREFILTER,
+        /** Executes its stage on the rows that the prefilter selected, in visits that no other task shares. */
+        SELECTED_ROWS
+    }
+
+    final ScanTask task;
+    final Kind kind;
+    final ScanDemand demand;
+
+    TaskPart(ScanTask task, Kind kind, ScanDemand demand, ConvoyKey key, List<ColumnCost> columns) {
+        super(key, columns, task.chunkCount, System.nanoTime());
+        this.task = task;
+        this.kind = kind;
+        this.demand = demand;
+    }
+}

@@ -1,0 +1,195 @@
+package org.skyshard.worker.schedule;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.Backlogs;
+import org.skyshard.storage.ColumnCost;
+
+/** The requests that may share visits, with the measured speed of those visits. */
+final class Convoy {
+    /** A new convoy reads nothing more while requests keep arriving at shorter intervals than this, up to a maximum. */
+    private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MINIMUM_GATHERED_REQUEST_COUNT = 3;
+    private static final int AVERAGED_VISIT_COUNT = 16;
+    /** Chunks differ in size, so only a visit that takes this multiple of the average raises the backlog before it ends. */
+    private static final double OVERDUE_VISIT_RATIO = 4;
+
+    /** After a segment that needed the disk, this many must need none before the convoy counts as cached again. */
+    private static final int CACHED_SEGMENT_COUNT = 8;
+
+    final ConvoyKey key;
+    /** The requests with pending chunks, oldest first. */
+    final List<ScanRequest> requests = new ArrayList<>();
+    /** Loaded segments that have slices to start, oldest first. */
+    final List<Segment> readySegments = new ArrayList<>();
+
+    int openVisitCount;
+    /** Processor time for each rider. The convoy with the least runs next. */
+    double virtualNanos;
+    /** The policy's choice, until the pending chunks or the weights change. */
+    ConvoyPolicy.@Nullable Proposal proposal;
+
+    private final int threadCount;
+    private final OutlierDetector outliers;
+    private final long creationNanos;
+    private int requiredCachedSegmentCount = 1;
+    private int nextChunk;
+    private long arrivalNanos;
+    private long finishNanos;
+    private int finishedVisitCount;
+    private double nanosPerVisit;
+    private double executionNanosPerVisit;
+    private double ridersPerVisit = 1;
+
+    Convoy(ConvoyKey key, int threadCount, long nanos) {
+        this.key = key;
+        this.threadCount = threadCount;
+        creationNanos = nanos;
+        finishNanos = nanos;
+        outliers = new OutlierDetector(threadCount, nanos);
+    }
+
+    void addRequest(ScanRequest request, long nanos) {
+        requests.add(request);
+        arrivalNanos = nanos;
+        if (getGatheringNanos(nanos) > 0) {
+            // The wait is no part of a visit's duration.
+            finishNanos = nanos + getGatheringNanos(nanos);
+        }
+    }
+
+    /**
+     * Returns how long to wait for more of a burst of requests; not positive if reading should go on. Every chunk that is
+     * read before the last of them attaches has to be read again. A lone scan never waits, and neither does a
+     * pass over a cached parent table, which takes less time than the burst.
+     */
+    long getGatheringNanos(long nanos) {
+        return requests.size() < MINIMUM_GATHERED_REQUEST_COUNT || !key.readsChildren() && isCached()
+                ? 0
+                : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
+    }
+
+    boolean canBeginVisit(long nanos) {
+        return !requests.isEmpty() && getGatheringNanos(nanos) <= 0;
+    }
+
+    /** Returns false if the scan threads have enough of this convoy's slices to choose from. */
+    boolean needsSegments() {
+        int queuedSliceCount = 0;
+        for (Segment segment : readySegments) {
+            queuedSliceCount += segment.sliceCount - segment.startedSliceCount;
+        }
+        return readySegments.size() < 3 || queuedSliceCount < 4 * threadCount;
+    }
+
+    /** Returns the request's first pending chunk after that of the last visit, in circular order. */
+    int findNextChunk(ScanRequest request) {
+        long chunk = request.pendingChunks.nextValue(nextChunk);
+        return chunk < 0 ? request.pendingChunks.first() : (int) chunk;
+    }
+
+    void beginVisit(Visit visit) {
+        nextChunk = visit.chunk + 1;
+        openVisitCount++;
+        proposal = null;
+        visit.riders.forEach(rider -> rider.pendingChunks.remove(visit.chunk));
+        requests.removeIf(request -> !request.hasPendingChunks());
+    }
+
+    void recordSegment(boolean needsDisk) {
+        requiredCachedSegmentCount = needsDisk ? CACHED_SEGMENT_COUNT : Math.max(0, requiredCachedSegmentCount - 1);
+    }
+
+    void finishVisit(Visit visit, long nanos) {
+        openVisitCount--;
+        finishedVisitCount = Math.min(finishedVisitCount + 1, AVERAGED_VISIT_COUNT);
+        nanosPerVisit += (Math.max(0, nanos - finishNanos) - nanosPerVisit) / finishedVisitCount;
+        executionNanosPerVisit += (visit.executionNanos - executionNanosPerVisit) / finishedVisitCount;
+        ridersPerVisit += (visit.riders.size() - ridersPerVisit) / finishedVisitCount;
+        finishNanos = Math.max(finishNanos, nanos);
+    }
+
+    @Nullable
+    ScanRequest findOutlier(long nanos) {
+        int index = outliers.findOutlier(Lists.transform(requests, request -> request.cost), isCached(), nanos);
+        return index < 0 ? null : requests.get(index);
+    }
+
+    /** Returns true if recent segments needed no read. Scan threads then prepare them, which saves two handoffs. */
+    boolean isCached() {
+        return requiredCachedSegmentCount == 0;
+    }
+
+    /** Returns the time that all scan threads together take to execute one chunk for this many riders; positive. */
+    double estimateProcessorNanos(long riderCount) {
+        return 1 + riderCount * executionNanosPerVisit / ridersPerVisit / threadCount;
+    }
+
+    /** Returns the time that the pending chunks take on the scan threads. */
+    double estimateProcessorBacklogNanos(long nanos) {
+        var counts = requests.stream()
+                .mapToInt(request -> request.pendingChunks.getCardinality())
+                .summaryStatistics();
+        if (counts.getCount() == 0) {
+            return 0;
+        }
+        return isCached()
+                ? counts.getMax() * Math.max(nanosPerVisit, (nanos - finishNanos) / OVERDUE_VISIT_RATIO)
+                : estimateProcessorNanos(counts.getSum());
+    }
+
+    /** Returns the time that the disk takes to read each column once for the request with the most pending chunks. */
+    double estimateDiskBacklogNanos(DiskModel disk) {
+        if (isCached()) {
+            return 0;
+        }
+        Map<ColumnCost, Integer> chunkCounts = new LinkedHashMap<>();
+        for (ScanRequest request : requests) {
+            Integer count = request.pendingChunks.getCardinality();
+            request.columns.forEach(column -> chunkCounts.merge(column, count, Math::max));
+        }
+        return chunkCounts.entrySet().stream()
+                .mapToDouble(entry -> entry.getValue() * disk.estimateNanos(entry.getKey()))
+                .sum();
+    }
+
+    /**
+     * Returns the pending candidates to give to a worker with the given backlog: a quarter of the pending chunks if it is
+     * idle, and fewer the closer the backlogs are. Chunks with the most riders go first, and then those that would be visited last.
+     */
+    RoaringBitmap selectYieldedChunks(RoaringBitmap candidates, long backlogNanos, long successorBacklogNanos) {
+        RoaringBitmap yielded = new RoaringBitmap();
+        if (Backlogs.justifiesTransfer(backlogNanos, successorBacklogNanos, requests.size())) {
+            RoaringBitmap pending = RoaringBitmap.or(
+                    requests.stream().map(request -> request.pendingChunks).iterator());
+            double excessShare = 1 - (double) successorBacklogNanos / backlogNanos;
+            RoaringBitmap.and(pending, candidates).stream()
+                    .mapToObj(chunk ->
+                            new YieldCandidate(chunk, countRiders(chunk), Integer.toUnsignedLong(chunk - nextChunk)))
+                    .collect(Comparators.greatest(
+                            (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4),
+                            Comparator.comparingLong(YieldCandidate::riderCount)
+                                    .thenComparingLong(YieldCandidate::distance)))
+                    .forEach(candidate -> yielded.add(candidate.chunk()));
+        }
+        return yielded;
+    }
+
+    private long countRiders(int chunk) {
+        return requests.stream()
+                .filter(request -> request.pendingChunks.contains(chunk))
+                .count();
+    }
+
+    private record YieldCandidate(int chunk, long riderCount, long distance) {}
+}

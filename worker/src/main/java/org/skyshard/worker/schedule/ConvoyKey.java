@@ -1,0 +1,20 @@
+package org.skyshard.worker.schedule;
+
+/**
+ * Requests with equal keys may share visits.
+ *
+ * @param readsChildren separates the short passes over a partitioned table from those over its much larger children
+ * @param wide separates the requests for hundreds of columns, whose decoding alone would delay the others
+ * @param expensive selects the second set of scan threads, for slices that are too long to share threads with others
+ * @param tier how often the requests were split off as outliers; negative and unique for a request that shares nothing
+ */
+public record ConvoyKey(
+        String manifestHash, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
+    int getThreadSetIndex() {
+        return expensive ? 1 : 0;
+    }
+
+    ConvoyKey withTier(int newTier) {
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, newTier);
+    }
+}

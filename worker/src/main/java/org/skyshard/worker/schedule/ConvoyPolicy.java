@@ -1,0 +1,86 @@
+package org.skyshard.worker.schedule;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses a convoy's next chunk and its riders by the weight of the requests that the visit serves for each unit of time, as
+ * in Cooperative Scans. A request for rarely used columns therefore waits for others that need them, until aging raises its
+ * weight. journal/scan-scheduling.md compares the parameters' values.
+ *
+ * @param costExponent from 0 to 1; the lower, the more disk time a visit spends on one more rider. With 0, all ride.
+ * @param progressExponent how strongly a request gains weight as it approaches its end
+ * @param agingSlowdown the multiple of its time alone at which a request's weight has doubled
+ */
+public record ConvoyPolicy(double costExponent, double progressExponent, double agingSlowdown) {
+    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(0.5, 0.5, 40);
+
+    /** Aging is steep, so that it costs no sharing before it is due, and overcomes any priority soon afterwards. */
+    private static final int AGING_EXPONENT = 10;
+
+    private static final int MAXIMUM_CANDIDATE_COUNT = 12;
+    /** Planning, dispatch and delivery take about this long, however little a scan reads. */
+    private static final double MINIMUM_SCAN_NANOS = 100e6;
+
+    /** @param nanos the visit's time on the disk or on the scan threads, whichever is longer */
+    record Proposal(
+            int chunk, List<ScanRequest> riders, int columnCount, double nanos, double priority, double score) {}
+
+    /** The convoy must have a request. */
+    Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
+        List<ScanRequest> requests = convoy.requests;
+        double[] weights = requests.stream()
+                .mapToDouble(request -> computeWeight(request, disk, nanos))
+                .toArray();
+        return IntStream.range(0, weights.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> -weights[index]))
+                .map(index -> convoy.findNextChunk(requests.get(index)))
+                .distinct()
+                .limit(convoy.isCached() ? 1 : MAXIMUM_CANDIDATE_COUNT)
+                .map(chunk -> selectRiders(convoy, chunk, weights, disk))
+                .max(Comparator.comparingDouble(Proposal::score))
+                .orElseThrow();
+    }
+
+    double computePriority(Visit visit, DiskModel disk, long nanos) {
+        double weight = 0;
+        for (ScanRequest rider : visit.riders) {
+            weight += rider.isCancelled() ? 0 : computeWeight(rider, disk, nanos);
+        }
+        return weight / visit.estimatedNanos;
+    }
+
+    /** Returns the value of one chunk to the request. Without aging and progress, all its chunks are worth 1 together. */
+    private double computeWeight(ScanRequest request, DiskModel disk, long nanos) {
+        double aloneNanos = MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk);
+        double age = (nanos - request.startNanos) / (agingSlowdown * aloneNanos);
+        double progress = (double) request.totalChunkCount / request.unfinishedChunkCount;
+        return (1 + Math.pow(age, AGING_EXPONENT)) * Math.pow(progress, progressExponent) / request.totalChunkCount;
+    }
+
+    private Proposal selectRiders(Convoy convoy, int chunk, double[] weights, DiskModel disk) {
+        RiderSet riders = new RiderSet(disk);
+        for (int index = 0; index < weights.length; index++) {
+            if (convoy.requests.get(index).pendingChunks.contains(chunk)) {
+                riders.addRider(convoy.requests.get(index), weights[index]);
+            }
+        }
+        Proposal best = null;
+        boolean diskBound;
+        do {
+            double diskNanos = riders.sumDiskNanos();
+            double processorNanos = convoy.estimateProcessorNanos(riders.getRiderCount());
+            double nanos = Math.max(diskNanos, processorNanos);
+            double weight = riders.sumWeights();
+            double score = weight / Math.pow(nanos, costExponent);
+            if (best == null || score > best.score) {
+                best = new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), nanos, weight / nanos, score);
+            }
+            // Once the processors limit a visit, removing a rider saves nothing and repeats shared work later.
+            diskBound = diskNanos > processorNanos;
+        } while (diskBound && riders.removeLeastUsefulColumn());
+        return best;
+    }
+}

@@ -1,0 +1,67 @@
+package org.skyshard.worker.schedule;
+
+import java.util.List;
+
+/** Decides whether another visit or segment may begin: the disk must be about to need it, and its buffers must fit. */
+final class ReadAhead {
+    private final ScheduleLimits limits;
+    private final List<Visit> visits;
+    private long bufferBytes;
+    private long expensiveBufferBytes;
+
+    /** @param visits a live view of the open visits */
+    ReadAhead(ScheduleLimits limits, List<Visit> visits) {
+        this.limits = limits;
+        this.visits = visits;
+    }
+
+    long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    void setBufferBytes(Segment segment, long byteCount) {
+        bufferBytes += byteCount - segment.bufferBytes;
+        expensiveBufferBytes += segment.visit.getKey().expensive() ? byteCount - segment.bufferBytes : 0;
+        segment.bufferBytes = byteCount;
+    }
+
+    /**
+     * Returns whether the visit's next segment fits. The last eighth of the buffers is for small segments, so that a narrow
+     * scan need not wait for a wide one. Expensive slices hold buffers for long, and get a quarter. Each set of scan
+     * threads may always have one segment.
+     */
+    boolean hasBuffers(Visit visit) {
+        long segmentBytes = visit.segmentBytes[visit.startedSegmentCount];
+        long reservedBytes = limits.bufferBytes() / 8;
+        boolean fits =
+                bufferBytes + segmentBytes <= limits.bufferBytes() - (segmentBytes > reservedBytes ? reservedBytes : 0);
+        return visit.getKey().expensive()
+                ? expensiveBufferBytes == 0 || fits && expensiveBufferBytes + segmentBytes <= 2 * reservedBytes
+                : bufferBytes == expensiveBufferBytes || fits;
+    }
+
+    /**
+     * Returns true if few reads precede new ones of this priority. A longer queue would delay newly attached requests, since a
+     * visit's riders are fixed when it opens. Reads that more urgent visits have yet to plan do not count: the disk would
+     * be idle until they are.
+     *
+     * @param opensVisit whether the reads would also follow the segments that open visits have not begun
+     */
+    boolean needsReads(double priority, boolean opensVisit) {
+        long readCount = 0;
+        for (Visit visit : visits) {
+            if (Priorities.preempts(priority, visit.priority)) {
+                continue;
+            }
+            readCount += visit.queuedReadCount;
+            if (!Priorities.preempts(visit.priority, priority)
+                    && !visit.convoy.isCached()
+                    && visit.convoy.needsSegments()
+                    && (!visit.canPlanSegment() || !visit.getKey().expensive() || hasBuffers(visit))) {
+                readCount += visit.planning ? visit.estimatedReadsPerSegment : 0;
+                readCount += opensVisit ? visit.estimateLaterReadCount() : 0;
+            }
+        }
+        return readCount < 2L * limits.readCount();
+    }
+}

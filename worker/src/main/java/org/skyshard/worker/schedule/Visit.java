@@ -1,0 +1,60 @@
+package org.skyshard.worker.schedule;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** One pass over one chunk for a fixed set of requests, its riders. */
+public final class Visit {
+    public final int chunk;
+    public final List<ScanRequest> riders;
+
+    final Convoy convoy;
+    final double estimatedNanos;
+    final int estimatedReadsPerSegment;
+    /** Segments become ready in order, because one may use bytes that its predecessor read. */
+    final Queue<Segment> loadingSegments = new ArrayDeque<>();
+    /** The segments that have a slice or read left to finish. */
+    final List<Segment> unfinishedSegments = new ArrayList<>();
+
+    double priority;
+    boolean opened;
+    boolean planning;
+    boolean aborted;
+    /** The estimated size of each segment. */
+    long[] segmentBytes = {};
+
+    int startedSegmentCount;
+    int releasedSegmentCount;
+    int queuedReadCount;
+    long executionNanos;
+
+    Visit(Convoy convoy, ConvoyPolicy.Proposal proposal) {
+        this.convoy = convoy;
+        chunk = proposal.chunk();
+        riders = proposal.riders();
+        estimatedNanos = proposal.nanos();
+        estimatedReadsPerSegment = Math.max(2, proposal.columnCount());
+        priority = proposal.priority();
+    }
+
+    public ConvoyKey getKey() {
+        return convoy.key;
+    }
+
+    boolean canPlanSegment() {
+        return !planning && !aborted && startedSegmentCount < segmentBytes.length;
+    }
+
+    /** Returns the reads that are expected from the segments that have not begun. */
+    long estimateLaterReadCount() {
+        return aborted ? 0 : (long) estimatedReadsPerSegment * (opened ? segmentBytes.length - startedSegmentCount : 1);
+    }
+
+    boolean isFinished() {
+        return opened
+                && releasedSegmentCount == startedSegmentCount
+                && (aborted || startedSegmentCount == segmentBytes.length);
+    }
+}

@@ -1,0 +1,170 @@
+package org.skyshard.worker.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.skyshard.worker.schedule.SimulatedWorker.LIMITS;
+import static org.skyshard.worker.schedule.SimulatedWorker.NANOS_PER_BYTE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.worker.schedule.SimulatedWorker.Column;
+import org.skyshard.worker.schedule.SimulatedWorker.Request;
+
+/** All times are simulated. */
+class ScanScheduleTest {
+    private static final ConvoyKey KEY = new ConvoyKey("", "object", true, false, false, 0);
+
+    private final Simulation simulation = new Simulation(1);
+
+    @Test
+    void accountsForEachChunkOnceUnderFailuresCancellationsAndTransfers() {
+        for (int seed = 0; seed < 150; seed++) {
+            Simulation run = new Simulation(seed);
+            Random random = run.random;
+            int chunkCount = 1 + random.nextInt(12);
+            SimulatedWorker worker = new SimulatedWorker(
+                    run,
+                    ConvoyPolicy.DEFAULT,
+                    random.doubles(chunkCount, 0.01, 8).toArray());
+            worker.failureProbability = random.nextInt(3) * 0.001;
+            double cachedShare = random.nextInt(3) / 2.0;
+            List<Column> columns = IntStream.range(0, 60)
+                    .mapToObj(index -> new Column("c" + index, 1e6, random.nextDouble() < cachedShare ? 0 : 1))
+                    .toList();
+            List<Runnable> checks = new ArrayList<>();
+            for (int count = 0; count < 10; count++) {
+                String description = "seed " + seed;
+                run.runAfter(
+                        random.nextDouble(random.nextBoolean() ? 1e8 : 2e10),
+                        () -> checks.add(addRandomRequest(run, worker, columns, chunkCount, description)));
+            }
+            run.runUntilIdle();
+            checks.forEach(Runnable::run);
+            assertThat(worker.schedule.getBufferBytes()).as("seed %d", seed).isZero();
+            assertThat(worker.schedule.getConvoys().getAll())
+                    .as("seed %d", seed)
+                    .isEmpty();
+            // The second set of scan threads may always load one segment.
+            assertThat(worker.peakBufferBytes).as("seed %d", seed).isLessThanOrEqualTo(LIMITS.bufferBytes() * 6 / 5);
+        }
+    }
+
+    @Test
+    void streamsAChunkLargerThanTheBuffersAtTheSpeedOfTheDisk() {
+        SimulatedWorker worker = createWorker(simulation, 1);
+        double readNanos = 3e9 * NANOS_PER_BYTE;
+        Request request = worker.addRequest(KEY, createColumns(1000, 3e6), RoaringBitmap.bitmapOf(0), readNanos);
+        simulation.runUntilIdle();
+        assertThat((double) request.elapsedNanos).isBetween(readNanos, 1.1 * readNanos);
+        assertThat(worker.peakBufferBytes).isLessThanOrEqualTo(LIMITS.bufferBytes());
+    }
+
+    @Test
+    void stopsReadingWithinAChunkWhenItsLastRequestIsCancelled() {
+        SimulatedWorker worker = createWorker(simulation, 1);
+        Request request = worker.addRequest(KEY, createColumns(1000, 3e6), RoaringBitmap.bitmapOf(0), 1e9);
+        simulation.runAfter(1e9, () -> worker.schedule.cancelRequest(request));
+        simulation.runUntilIdle();
+        assertThat(worker.diskNanos).isBetween(0.9e9, 1.1e9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1000, 8e6", "20, 20, 1000, 1e6", "100, 100, 58, 4e6", "100, 2, 58, 40e6"})
+    void runsANarrowOrRegionalScanAheadOfAFullWidthOne(
+            int chunkCount, int narrowChunkCount, int columnCount, double columnBytes) {
+        SimulatedWorker worker = createWorker(simulation, chunkCount);
+        List<Column> columns = createColumns(columnCount, columnBytes);
+        Request wide =
+                worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, chunkCount), columnCount * columnBytes);
+        List<Request> narrow = new ArrayList<>();
+        simulation.runAfter(
+                5e9,
+                () -> narrow.add(worker.addRequest(
+                        KEY,
+                        columns.subList(0, 2),
+                        RoaringBitmap.bitmapOfRange(chunkCount - narrowChunkCount, chunkCount),
+                        columnBytes)));
+        simulation.runUntilIdle();
+        double aloneNanos = narrowChunkCount * 2 * columnBytes * NANOS_PER_BYTE;
+        assertThat((double) narrow.getFirst().elapsedNanos).isBetween(aloneNanos, 1.5 * aloneNanos);
+        assertThat(wide.executedChunks).hasSize(chunkCount);
+    }
+
+    @Test
+    void finishesAWideScanWhileNarrowOnesSaturateTheDisk() {
+        SimulatedWorker worker = createWorker(simulation, 4);
+        List<Column> columns = createColumns(50, 5e5);
+        Request wide = worker.addRequest(KEY, columns.subList(10, 50), RoaringBitmap.bitmapOfRange(0, 4), 1e6);
+        double aloneNanos = 4 * 40 * 5e5 * NANOS_PER_BYTE;
+        columns.subList(0, 10).forEach(column -> repeatScan(worker, column, 200 * aloneNanos));
+        simulation.runUntilIdle();
+        assertThat((double) wide.elapsedNanos).isBetween(aloneNanos, 80 * aloneNanos);
+    }
+
+    @Test
+    void sharesReadsAndKeepsTheDisksBusyOnTheSurveyDay() {
+        SurveyDaySimulation.Result result = SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, 240, false);
+        assertThat(result.diskUtilization()).isGreaterThan(0.9);
+        assertThat(result.bytesPerRowAndScan()).isLessThan(1.6);
+        assertThat(result.p95Slowdown()).isLessThan(40);
+        assertThat(result.maximumSlowdown()).isLessThan(80);
+    }
+
+    /** Returns the check of the request's outcome. */
+    private static Runnable addRandomRequest(
+            Simulation run, SimulatedWorker worker, List<Column> columns, int chunkCount, String description) {
+        Random random = run.random;
+        RoaringBitmap chunks = RoaringBitmap.bitmapOf(
+                random.ints(1 + random.nextInt(30), 0, chunkCount).toArray());
+        Request request = worker.addRequest(
+                new ConvoyKey("", "object", random.nextBoolean(), false, random.nextInt(6) == 0, 0),
+                random.ints(1 + random.nextInt(random.nextBoolean() ? 4 : 80), 0, columns.size())
+                        .distinct()
+                        .mapToObj(columns::get)
+                        .toList(),
+                chunks,
+                Math.pow(10, random.nextDouble(5, 10)));
+        run.runAfter(random.nextDouble(5e9), () -> {
+            if (random.nextInt(4) == 0) {
+                worker.schedule.cancelRequest(request);
+            } else {
+                Convoys convoys = worker.schedule.getConvoys();
+                chunks.andNot(convoys.removeChunks(request, convoys.selectYieldedChunks("", chunks, 0)));
+            }
+            worker.startSteps();
+        });
+        return () -> {
+            assertThat(request.hasUnfinishedChunks()).as(description).isFalse();
+            if (!request.isCancelled()) {
+                assertThat(RoaringBitmap.xor(request.executedChunks, request.failedChunks))
+                        .as(description)
+                        .isEqualTo(chunks);
+            }
+        };
+    }
+
+    private void repeatScan(SimulatedWorker worker, Column column, double endNanos) {
+        if (simulation.getNanos() < endNanos) {
+            worker.addRequest(KEY, List.of(column), RoaringBitmap.bitmapOfRange(0, 4), 1e6).finishListener =
+                    () -> simulation.runAfter(0, () -> repeatScan(worker, column, endNanos));
+        }
+    }
+
+    private static SimulatedWorker createWorker(Simulation simulation, int chunkCount) {
+        double[] sizes = new double[chunkCount];
+        Arrays.fill(sizes, 1);
+        return new SimulatedWorker(simulation, ConvoyPolicy.DEFAULT, sizes);
+    }
+
+    private static List<Column> createColumns(int count, double bytesPerChunk) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Column("c" + index, bytesPerChunk, 1))
+                .toList();
+    }
+}

@@ -1,0 +1,223 @@
+package org.skyshard.worker.schedule;
+
+import static com.google.common.base.Verify.verify;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.ScanSizes;
+
+/** Runs a schedule's steps on two simulated cores and a disk of 125 MiB/s and 3,000 reads per second, and checks their order. */
+final class SimulatedWorker {
+    static final double NANOS_PER_BYTE = 1e9 / (125 << 20);
+    static final ScheduleLimits LIMITS = new ScheduleLimits(2, 8, 160 << 20);
+
+    private static final ScanSizes SIZES = new ScanSizes(LIMITS.bufferBytes(), LIMITS.threadCount());
+    private static final double NANOS_PER_READ = 1e9 / 3000;
+    private static final double READ_BYTES = 896 << 10;
+
+    record Column(String name, double getBytesPerChunk, double getMissRate) implements ColumnCost {}
+
+    static final class Request extends ScanRequest {
+        final double processorNanosPerChunk;
+        final RoaringBitmap executedChunks = new RoaringBitmap();
+        final RoaringBitmap failedChunks = new RoaringBitmap();
+        Runnable finishListener = () -> {};
+        long elapsedNanos = -1;
+
+        Request(ConvoyKey key, List<Column> columns, int chunkCount, double processorNanosPerChunk, long nanos) {
+            super(key, List.copyOf(columns), chunkCount, nanos);
+            this.processorNanosPerChunk = processorNanosPerChunk;
+        }
+    }
+
+    private static final class VisitState {
+        double diskBytes;
+        int readCount;
+        int sliceCount;
+        double sliceNanos;
+        int[] finishedReadCounts;
+        int[] runningStepCounts;
+        int finishedSliceCount;
+        boolean failed;
+    }
+
+    final ScanSchedule schedule;
+    double failureProbability;
+    double readBytes;
+    double diskNanos;
+    double processorNanos;
+    long peakBufferBytes;
+    int peakVisitCount;
+
+    private final Simulation simulation;
+    private final Map<Visit, VisitState> visits = new HashMap<>();
+    private final int[] busyThreadCounts = new int[2];
+    private final double[] chunkSizes;
+    private double diskFreeNanos;
+    private boolean timerPending;
+
+    /** @param chunkSizes each chunk's size relative to the average */
+    SimulatedWorker(Simulation simulation, ConvoyPolicy policy, double[] chunkSizes) {
+        this.simulation = simulation;
+        this.chunkSizes = chunkSizes;
+        schedule = new ScanSchedule(LIMITS, policy, simulation::getNanos);
+    }
+
+    Request addRequest(ConvoyKey key, List<Column> columns, RoaringBitmap chunks, double processorNanosPerChunk) {
+        Request request =
+                new Request(key, columns, chunks.getCardinality(), processorNanosPerChunk, simulation.getNanos());
+        schedule.getConvoys().addChunks(request, chunks);
+        startSteps();
+        return request;
+    }
+
+    void startSteps() {
+        for (int set = 0; set < 2; set++) {
+            while (busyThreadCounts[set] < LIMITS.threadCount() && schedule.hasScanStep(set == 1)) {
+                int setIndex = set;
+                busyThreadCounts[set]++;
+                startStep(schedule.pollScanStep(set == 1), () -> busyThreadCounts[setIndex]--);
+            }
+        }
+        for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
+            startStep(step, () -> {});
+        }
+        peakBufferBytes = Math.max(peakBufferBytes, schedule.getBufferBytes());
+        peakVisitCount = Math.max(peakVisitCount, visits.size());
+        if (!timerPending && schedule.getGatheringNanos() > 0) {
+            timerPending = true;
+            finishAfter((double) schedule.getGatheringNanos(), () -> {}, () -> timerPending = false);
+        }
+    }
+
+    private void startStep(Step step, Runnable releaseThread) {
+        switch (step) {
+            case Step.Open(Visit visit) -> {
+                long[] segmentBytes = openVisit(visit);
+                finishAfter(visits.get(visit).readCount == 0 ? 5e4 : 2e6, releaseThread, () -> {
+                    injectFailure(visit);
+                    schedule.finishOpen(visit, segmentBytes);
+                });
+            }
+            case Step.Plan(Segment segment) -> {
+                VisitState state = visits.get(segment.visit);
+                finishAfter(
+                        segment,
+                        1e5,
+                        releaseThread,
+                        () -> schedule.finishPlan(segment, (long) state.diskBytes, state.readCount, state.sliceCount));
+            }
+            case Step.Read(Segment segment, int _) -> {
+                VisitState state = visits.get(segment.visit);
+                double byteCount = state.diskBytes / state.readCount;
+                double nanos = Math.max(NANOS_PER_READ, byteCount * NANOS_PER_BYTE);
+                readBytes += byteCount;
+                diskNanos += nanos;
+                diskFreeNanos = Math.max(diskFreeNanos, (double) simulation.getNanos()) + nanos;
+                double latencyNanos = simulation.random.nextDouble(1e6);
+                finishAfter(segment, diskFreeNanos - simulation.getNanos() + latencyNanos, releaseThread, () -> {
+                    state.finishedReadCounts[segment.index]++;
+                    schedule.finishRead(segment, (long) byteCount);
+                });
+            }
+            case Step.Execute(Segment segment, int _) -> {
+                VisitState state = visits.get(segment.visit);
+                for (int index = 0; index <= segment.index; index++) {
+                    verify(state.finishedReadCounts[index] == state.readCount, "segment %s is not loaded", index);
+                }
+                processorNanos += state.sliceNanos;
+                finishAfter(segment, state.sliceNanos, releaseThread, () -> {
+                    state.finishedSliceCount++;
+                    int sliceCount = state.sliceCount * state.finishedReadCounts.length;
+                    segment.visit.riders.forEach(rider -> schedule.chargeRider(
+                            rider, (long) ((Request) rider).processorNanosPerChunk / sliceCount, 1));
+                    schedule.finishExecute(segment, (long) state.sliceNanos);
+                });
+            }
+            case Step.Release(Segment segment) -> {
+                int[] counts = visits.get(segment.visit).runningStepCounts;
+                verify(counts[segment.index]-- == 0, "segment %s is in use or released", segment.index);
+                finishAfter(1e4, releaseThread, () -> schedule.finishRelease(segment));
+            }
+            case Step.Close(Visit visit) -> finishAfter(1e4, releaseThread, () -> closeVisit(visit));
+        }
+    }
+
+    private long[] openVisit(Visit visit) {
+        List<ColumnCost> columns = visit.riders.stream()
+                .flatMap(rider -> rider.columns.stream())
+                .distinct()
+                .toList();
+        List<ColumnCost> uncached =
+                columns.stream().filter(column -> column.getMissRate() > 0).toList();
+        double size = chunkSizes[visit.chunk];
+        double byteCount = size
+                * columns.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum();
+        int segmentCount = (int) Math.ceil(byteCount / SIZES.getSegmentBytes(columns.size()));
+        VisitState state = new VisitState();
+        state.diskBytes = size
+                * uncached.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum()
+                / segmentCount;
+        state.readCount = Math.max(uncached.size(), (int) Math.ceil(state.diskBytes / READ_BYTES));
+        state.sliceCount = (int) Math.ceil(byteCount / segmentCount / SIZES.getSliceBytes());
+        state.sliceNanos = size
+                * visit.riders.stream()
+                        .mapToDouble(rider -> ((Request) rider).processorNanosPerChunk)
+                        .sum()
+                / segmentCount
+                / state.sliceCount;
+        state.finishedReadCounts = new int[segmentCount];
+        state.runningStepCounts = new int[segmentCount];
+        visits.put(visit, state);
+        long[] segmentBytes = new long[segmentCount];
+        Arrays.fill(segmentBytes, (long) (byteCount / segmentCount));
+        return segmentBytes;
+    }
+
+    private void closeVisit(Visit visit) {
+        VisitState state = visits.remove(visit);
+        schedule.finishClose(visit);
+        for (ScanRequest rider : visit.riders) {
+            Request request = (Request) rider;
+            boolean complete = state.finishedSliceCount == state.sliceCount * state.finishedReadCounts.length;
+            verify(complete || state.failed || request.isCancelled(), "chunk %s is incomplete", visit.chunk);
+            verify(
+                    (state.failed ? request.failedChunks : request.executedChunks).checkedAdd(visit.chunk),
+                    "chunk %s is repeated",
+                    visit.chunk);
+            if (!request.hasUnfinishedChunks()) {
+                request.elapsedNanos = simulation.getNanos() - request.startNanos;
+                request.finishListener.run();
+            }
+        }
+    }
+
+    private void injectFailure(Visit visit) {
+        if (failureProbability > 0 && simulation.random.nextDouble() < failureProbability) {
+            visits.get(visit).failed = true;
+            schedule.abortVisit(visit);
+        }
+    }
+
+    private void finishAfter(Segment segment, double nanos, Runnable releaseThread, Runnable finishStep) {
+        int[] counts = visits.get(segment.visit).runningStepCounts;
+        verify(counts[segment.index]++ >= 0, "segment %s is released", segment.index);
+        finishAfter(nanos, releaseThread, () -> {
+            counts[segment.index]--;
+            injectFailure(segment.visit);
+            finishStep.run();
+        });
+    }
+
+    private void finishAfter(double nanos, Runnable releaseThread, Runnable finishStep) {
+        simulation.runAfter(nanos, () -> {
+            finishStep.run();
+            releaseThread.run();
+            startSteps();
+        });
+    }
+}
