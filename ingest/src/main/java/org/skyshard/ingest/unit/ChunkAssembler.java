@@ -1,5 +1,7 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.common.vector.Batches;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -65,7 +67,7 @@ final class ChunkAssembler {
         phase.readTablePartition(Phase.ROUTE_ROWS, table, partition, (unit, rows) -> {
             long[] indexes = new long[rows.rowCount()];
             Arrays.setAll(indexes, Positions.getPositions(schema, rows)::getIndex);
-            sorter.add(unit, rows, new LongColumn(indexes, null), null);
+            sorter.add(unit, rows, new LongColumn(indexes, null));
         });
         return sorter;
     }
@@ -73,34 +75,30 @@ final class ChunkAssembler {
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
         int[] offsets = new int[parents.getSize() + 1];
-        try (StableSorter children = new StableSorter(schema, DataType.INTEGER, context);
+        try (ChildSorter children = new ChildSorter(schema, context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
             phase.readTablePartition(Phase.ROUTE_ROWS, child, chunk, (unit, rows) -> {
                 ColumnVector ids = rows.getColumn(schema.idColumn());
                 int[] parentRows = new int[rows.rowCount()];
-                IntArrayList childRows = new IntArrayList(rows.rowCount());
-                IntArrayList orphanRows = new IntArrayList();
-                for (int row = 0; row < parentRows.length; row++) {
-                    parentRows[row] = parents.find(ids, row);
-                    if (parentRows[row] == IdTable.ABSENT) {
-                        orphanRows.add(row);
-                    } else {
-                        childRows.add(row);
-                        offsets[parentRows[row] + 1]++;
-                    }
-                }
-                children.add(unit, rows, new IntColumn(parentRows, null), orphanRows.isEmpty() ? null : childRows);
-                if (!orphanRows.isEmpty()) {
-                    orphans.add(unit, rows, ids, orphanRows);
-                    addIds(unknownParents, ids, orphanRows.intStream().filter(row -> !ids.isNull(row)));
-                }
+                boolean hasOrphans = false;
+for (int row = 0; row < parentRows.length; row++) {
+parentRows[row] = parents.find(ids, row);
+if (parentRows[row] == IdTable.ABSENT) { hasOrphans = true; } else { offsets[parentRows[row] + 1]++; }
+}
+if (!hasOrphans) { children.add(unit, rows, new IntColumn(parentRows, null)); return; }
+int[] childRows = IntStream.range(0, parentRows.length).filter(row -> parentRows[row] != IdTable.ABSENT).toArray();
+children.add(unit, Batches.gather(rows, childRows, 0, childRows.length), new IntColumn(Arrays.stream(childRows).map(row -> parentRows[row]).toArray(), null));
+int[] orphanRows = IntStream.range(0, parentRows.length).filter(row -> parentRows[row] == IdTable.ABSENT).toArray();
+Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
+orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
+addIds(unknownParents, ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
             });
             for (int parent = 0; parent < parents.getSize(); parent++) {
                 offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
             }
             writer.writeChildren(
-                    schema.name(), offsets, concatenate(children.finish(_ -> {}), orphans.finish(_ -> {})));
+                    schema.name(), offsets, concatenate(children.finish(offsets), orphans.finish(_ -> {})));
         }
     }
 

@@ -33,8 +33,8 @@ final class StableSorter implements AutoCloseable {
         sorter = new ExternalSorter(types, List.of(createKey(columnCount), createKey(columnCount + 1)), context);
     }
 
-    /** Adds all rows, or only {@code selectedRows}. Each input unit's rows must be added in order. */
-    void add(int unit, Batch rows, ColumnVector keys, @Nullable IntArrayList selectedRows) {
+    /**  Each input unit's rows must be added in order. */
+    void add(int unit, Batch rows, ColumnVector keys) {
         List<ColumnVector> columns = new ArrayList<>(rows.columns());
         long firstSequence = (long) unit << Integer.SIZE | rowCount;
         rowCount += rows.rowCount();
@@ -44,9 +44,7 @@ final class StableSorter implements AutoCloseable {
                         LongStream.range(firstSequence, firstSequence + rows.rowCount())
                                 .toArray(),
                         null)));
-        Batch batch = new Batch(rows.rowCount(), columns);
-        sorter.add(new PlainRowBatch(
-                selectedRows == null ? batch : Batches.gather(batch, selectedRows.elements(), 0, selectedRows.size())));
+        sorter.add(new PlainRowBatch(new Batch(rows.rowCount(), columns)));
     }
 
     /** Returns the sorted rows; {@code observer} sees each batch before it is returned. */
