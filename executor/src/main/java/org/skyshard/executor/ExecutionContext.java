@@ -2,6 +2,7 @@ package org.skyshard.executor;
 
 import java.nio.file.Path;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.BatchSource;
 
 /** What a node provides to one stage of one query. Thread-safe. */
@@ -10,6 +11,10 @@ public interface ExecutionContext {
 
     /** Returns the path of a new spill file. The caller deletes it. */
     Path createSpillFile();
+
+    default IoClass getSpillIoClass() {
+        return IoClass.TEMPORARY;
+    }
 
     /** Accounts for spilled bytes, negative on deletion; throws if the disk quota is exceeded. */
     void reserveDisk(long bytes);

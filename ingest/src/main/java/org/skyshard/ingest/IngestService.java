@@ -9,9 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -67,9 +64,10 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         int threadCount = Math.clamp(
                 memoryBytes / MINIMUM_UNIT_BYTES, 1, runtime.getConfiguration().coreCount());
         store = new UnitStore(runtime.getFileStore(), runtime.getCounters());
-        runner = new UnitRunner(runtime, store, (long) (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
-        units = new RunningUnits(runner, createExecutor("ingest", threadCount));
-        diskExecutor = createExecutor("ingest-disk", threadCount + 4);
+        runner = new UnitRunner(runtime, store, threadCount, (long) (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
+        // Half of these threads wait for the disk or for their turn to compute.
+        units = new RunningUnits(runner, ExecutionThreads.createBulkPool("ingest", 2 * threadCount));
+        diskExecutor = ExecutionThreads.createBulkPool("ingest-disk", threadCount + 4);
         retention = new UnitRetention(runtime.getFileStore(), release -> {
             phases.remove(release);
             liveWorkerIds.remove(release);
@@ -160,18 +158,5 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private boolean isLive(String release, Peer worker) {
         Set<String> ids = liveWorkerIds.get(release);
         return ids == null || ids.contains(worker.getId());
-    }
-
-    /** Platform threads, so that a load never occupies the carriers of the virtual threads that serve lookups. */
-    private static ExecutorService createExecutor(String name, int threadCount) {
-        ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                ExecutionThreads.createBulkFactory(name));
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 }

@@ -268,9 +268,9 @@ final class PhaseRunner {
             this.queues = queues;
         }
 
-        /** A unit with replicas frees its core while its files are copied, so such phases run more units than cores. */
+        /** A unit with replicas frees its core while its files are fsynced and copied, so more units than cores run. */
         void startUnits() {
-            int unitsPerCore = units.stream().anyMatch(unit -> unit.getReplicasCount() > 1) ? 2 : 1;
+            int unitsPerCore = units.stream().anyMatch(unit -> unit.getReplicasCount() > 0) ? 2 : 1;
             int maximumCoreCount =
                     workers.stream().mapToInt(NodeInfo::coreCount).max().orElseThrow();
             for (int slot = 0; slot < unitsPerCore * maximumCoreCount; slot++) {

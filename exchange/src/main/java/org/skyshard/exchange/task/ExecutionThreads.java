@@ -5,7 +5,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Threads for bulk work, which the operating system runs only when the interactive lane leaves a core free. */
 public final class ExecutionThreads {
@@ -22,6 +26,14 @@ public final class ExecutionThreads {
     /** Gives the calling thread the priority of bulk work for the rest of its life. */
     static void lowerPriority() {
         callScheduler("setpriority", ValueLayout.JAVA_INT, PRIO_PROCESS, 0, BULK_NICE_VALUE);
+    }
+
+    /** Returns a pool of up to {@code threadCount} bulk threads, which end when they are idle. */
+    public static ExecutorService createBulkPool(String name, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount, threadCount, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), createBulkFactory(name));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 
     /** Any other thread preempts these at once, instead of at the end of a time slice. */

@@ -7,11 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.BatchSource;
@@ -45,7 +47,7 @@ public final class SpillFile implements AutoCloseable {
         try {
             if (path == null) {
                 path = context.createSpillFile();
-                output = Files.newOutputStream(path);
+                output = DiskFiles.newOutputStream(path, context.getSpillIoClass());
             }
             OutputStream stream = Objects.requireNonNull(output, "append after finishWriting");
             stream.write(ByteBuffer.allocate(HEADER_BYTES)
@@ -91,8 +93,9 @@ public final class SpillFile implements AutoCloseable {
         }
         try {
             return new RecordReader(
-                    new DataInputStream(
-                            Channels.newInputStream(Files.newByteChannel(path).position(offset))),
+                    new DataInputStream(Channels.newInputStream(
+                            DiskFiles.openChannel(path, context.getSpillIoClass(), StandardOpenOption.READ)
+                                    .position(offset))),
                     offset);
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "open", failure);

@@ -126,7 +126,7 @@ final class ParquetFormat implements TableFormat {
         }
         return ParquetFileReader.open(
                 file.contents() == null
-                        ? InputFile.of(file.path())
+                        ? new ScheduledInputFile(file.path())
                         : InputFile.of(ByteBuffer.wrap(file.contents().toByteArray())),
                 DECODER_POOL);
     }

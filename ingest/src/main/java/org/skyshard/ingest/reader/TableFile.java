@@ -18,6 +18,8 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
 
 /**
  * An input file.
@@ -41,7 +43,7 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
     }
 
     private InputStream openRawStream() throws IOException {
-        return contents == null ? Files.newInputStream(path) : contents.newInput();
+        return contents == null ? DiskFiles.newInputStream(path, IoClass.LOAD) : contents.newInput();
     }
 
     /** Opens the contents, decompressed if the file is gzipped. The stream supports {@code mark}. */

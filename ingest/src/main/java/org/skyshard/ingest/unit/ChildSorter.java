@@ -1,24 +1,24 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.common.schema.TableSchema;
-import java.util.Map;
-import java.util.Comparator;
-import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.executor.spill.MemoryReservation;
-import java.util.ArrayList;
-import org.skyshard.common.vector.Vectors;
-import org.skyshard.common.vector.Batch;
-import java.util.List;
-import org.skyshard.common.vector.BatchSource;
-import java.util.EnumMap;
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.Batches;
-import org.skyshard.common.DataType;
-import org.skyshard.common.vector.IntColumn;
 import java.util.ArrayDeque;
-import org.skyshard.common.vector.ColumnBuilder;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.spill.MemoryReservation;
 
 /**
  * Orders a chunk's child rows by their parent's row, keeping the input order of each parent's children. Rows that fit in
@@ -47,12 +47,15 @@ final class ChildSorter implements AutoCloseable {
     /** Retains the arguments. Each input unit's rows must be added in order. */
     void add(int unit, Batch rows, IntColumn parentRows) {
         blocks.add(new Block(unit, rows.rowCount(), new ArrayDeque<>(rows.columns()), parentRows));
-        byteCount += Batches.getByteSize(rows) + 2L * Integer.BYTES * rows.rowCount() + (long) VECTOR_OVERHEAD_BYTES * rows.columns().size();
+        byteCount += Batches.getByteSize(rows)
+                + 2L * Integer.BYTES * rows.rowCount()
+                + (long) VECTOR_OVERHEAD_BYTES * rows.columns().size();
         isExternal = isExternal || !memory.tryResize(byteCount);
         if (isExternal) {
             memory.close();
             for (Block block; (block = blocks.poll()) != null; ) {
-                externalSorter.add(block.unit(), new Batch(block.rowCount(), List.copyOf(block.columns())), block.parentRows());
+                externalSorter.add(
+                        block.unit(), new Batch(block.rowCount(), List.copyOf(block.columns())), block.parentRows());
             }
         }
     }
@@ -62,7 +65,8 @@ final class ChildSorter implements AutoCloseable {
         if (isExternal) {
             return externalSorter.finish(_ -> {});
         }
-        List<Block> orderedBlocks = blocks.stream().sorted(Comparator.comparingInt(Block::unit)).toList();
+        List<Block> orderedBlocks =
+                blocks.stream().sorted(Comparator.comparingInt(Block::unit)).toList();
         int[] nextRows = offsets.clone();
         int[] order = new int[offsets[offsets.length - 1]];
         int inputRow = 0;

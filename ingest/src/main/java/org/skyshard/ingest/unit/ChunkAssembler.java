@@ -1,8 +1,5 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.common.vector.Batches;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -13,6 +10,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
@@ -82,17 +80,35 @@ final class ChunkAssembler {
                 ColumnVector ids = rows.getColumn(schema.idColumn());
                 int[] parentRows = new int[rows.rowCount()];
                 boolean hasOrphans = false;
-for (int row = 0; row < parentRows.length; row++) {
-parentRows[row] = parents.find(ids, row);
-if (parentRows[row] == IdTable.ABSENT) { hasOrphans = true; } else { offsets[parentRows[row] + 1]++; }
-}
-if (!hasOrphans) { children.add(unit, rows, new IntColumn(parentRows, null)); return; }
-int[] childRows = IntStream.range(0, parentRows.length).filter(row -> parentRows[row] != IdTable.ABSENT).toArray();
-children.add(unit, Batches.gather(rows, childRows, 0, childRows.length), new IntColumn(Arrays.stream(childRows).map(row -> parentRows[row]).toArray(), null));
-int[] orphanRows = IntStream.range(0, parentRows.length).filter(row -> parentRows[row] == IdTable.ABSENT).toArray();
-Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
-orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
-addIds(unknownParents, ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
+                for (int row = 0; row < parentRows.length; row++) {
+                    parentRows[row] = parents.find(ids, row);
+                    if (parentRows[row] == IdTable.ABSENT) {
+                        hasOrphans = true;
+                    } else {
+                        offsets[parentRows[row] + 1]++;
+                    }
+                }
+                if (!hasOrphans) {
+                    children.add(unit, rows, new IntColumn(parentRows, null));
+                    return;
+                }
+                int[] childRows = IntStream.range(0, parentRows.length)
+                        .filter(row -> parentRows[row] != IdTable.ABSENT)
+                        .toArray();
+                children.add(
+                        unit,
+                        Batches.gather(rows, childRows, 0, childRows.length),
+                        new IntColumn(
+                                Arrays.stream(childRows)
+                                        .map(row -> parentRows[row])
+                                        .toArray(),
+                                null));
+                int[] orphanRows = IntStream.range(0, parentRows.length)
+                        .filter(row -> parentRows[row] == IdTable.ABSENT)
+                        .toArray();
+                Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
+                orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
+                addIds(unknownParents, ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
             });
             for (int parent = 0; parent < parents.getSize(); parent++) {
                 offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);

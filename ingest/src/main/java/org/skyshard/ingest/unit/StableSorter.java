@@ -1,16 +1,13 @@
 package org.skyshard.ingest.unit;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.ExecutionContext;

@@ -9,6 +9,7 @@ import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.MemoryBudget;
@@ -38,6 +39,11 @@ final class UnitResources implements ExecutionContext, AutoCloseable {
     @Override
     public Path createSpillFile() {
         return directory.resolve("spill-" + spillFileCount.incrementAndGet());
+    }
+
+    @Override
+    public IoClass getSpillIoClass() {
+        return IoClass.LOAD;
     }
 
     @Override

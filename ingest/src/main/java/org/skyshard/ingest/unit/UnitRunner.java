@@ -1,10 +1,12 @@
 package org.skyshard.ingest.unit;
 
+import io.grpc.Context;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
@@ -42,8 +44,12 @@ public final class UnitRunner {
     private final UnitStore store;
     private final long sortBytes;
 
+    /** A unit holds a permit while it computes, but not while it fsyncs. */
+    private final Semaphore computePermits;
+
     /** {@code sortBytes} is the memory in which one unit sorts before it spills. */
-    public UnitRunner(NodeRuntime runtime, UnitStore store, long sortBytes) {
+    public UnitRunner(NodeRuntime runtime, UnitStore store, int concurrentUnitCount, long sortBytes) {
+        computePermits = new Semaphore(concurrentUnitCount, true);
         this.runtime = runtime;
         this.store = store;
         this.sortBytes = sortBytes;
@@ -67,14 +73,17 @@ public final class UnitRunner {
     }
 
     /** The unit's release files are checksummed and made durable later, when the release is staged. */
-    public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException {
+    public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException, InterruptedException {
         try (UnitResources resources = new UnitResources(new MemoryBudget(sortBytes, null), files)) {
             resources.reserveDisk(0);
             Path outputPath = resources.createSpillFile();
             UnitResult result;
+            computePermits.acquire();
             try (UnitFileWriter output = new UnitFileWriter(outputPath, phase.countOutputPartitions())) {
                 result = computeResult(phase, request, resources, output);
                 output.finish(result);
+            } finally {
+                computePermits.release();
             }
             List<FileInfo> releaseFiles = getReleaseFiles(phase.getContext(), result);
             boolean isLarge =
@@ -103,10 +112,22 @@ public final class UnitRunner {
                 for (FileInfo file : getReleaseFiles(context, result)) {
                     NodeInfo target = Peers.toNodeInfo(replica);
                     if (!runtime.getRemoteFiles().verifyFile(target, file, context.getVerifyChecksums())) {
-                        runtime.getRemoteFiles().copyFile(target, file, List.of(localNode));
+                        copyFile(file, target);
                     }
                 }
             }
+        }
+    }
+
+    /** Deletes a local file that fails to copy because it is damaged, so that the next attempt writes it again. */
+    private void copyFile(FileInfo file, NodeInfo target) {
+        try {
+            runtime.getRemoteFiles().copyFile(target, file, List.of(runtime.getLocalNode()));
+        } catch (SkyshardException e) {
+            if (!Context.current().isCancelled() && !isIntact(file, true)) {
+                files.deleteByPrefix(file.name());
+            }
+            throw e;
         }
     }
 
