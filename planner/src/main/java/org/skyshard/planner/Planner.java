@@ -52,7 +52,7 @@ public final class Planner {
             Estimator estimator = new Estimator();
             Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees())
                     .optimize(query.relation(), query.getFieldColumns());
-            QueryPlan plan = new StagePlanner(estimator, options, context.getWorkerCount(), binder.getOverlapDegrees())
+            QueryPlan plan = new StagePlanner(estimator, options, context, binder.getOverlapDegrees())
                     .createPlan(relation);
             return new PlannedQuery(
                     plan,

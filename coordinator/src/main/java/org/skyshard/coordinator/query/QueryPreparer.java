@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import org.skyshard.cluster.membership.NodeInfo;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -173,6 +174,11 @@ public final class QueryPreparer {
         }
 
         @Override
+public int getCoreCount() {
+return getWorkerCount() * runtime.getMembership().getWorkers().stream().mapToInt(NodeInfo::coreCount).max().orElse(1);
+}
+
+@Override
         public long getRandomSeed() {
             return queryId.hashCode();
         }

@@ -14,18 +14,18 @@ public final class AggregateOperators {
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
         Aggregate aggregate = node.getAggregate();
         return switch (aggregate.getMode()) {
-            case PARTIAL -> new PartialAggregateOperator(new AggregateLayout(node), context, downstream);
-            case FINAL -> new HashAggregateOperator(new AggregateLayout(node), true, context, downstream);
+            case PARTIAL -> new PartialAggregateOperator(node, context, downstream);
+            case FINAL -> new HashAggregateOperator(node, context, downstream);
             case COMPLETE ->
                 aggregate.hasClusteredColumn()
                         ? new ClusteredOperator(
                                 node,
                                 aggregate.getClusteredColumn(),
                                 new ClusterAggregator(node),
-                                output -> new HashAggregateOperator(new AggregateLayout(node), false, context, output),
+                                output -> new HashAggregateOperator(node, context, output),
                                 context,
                                 downstream)
-                        : new HashAggregateOperator(new AggregateLayout(node), false, context, downstream);
+                        : new HashAggregateOperator(node, context, downstream);
             case UNRECOGNIZED ->
                 throw new SkyshardException(ErrorCode.INTERNAL, "unknown aggregate mode " + aggregate.getModeValue());
         };

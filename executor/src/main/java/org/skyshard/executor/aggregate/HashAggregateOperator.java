@@ -1,5 +1,8 @@
 package org.skyshard.executor.aggregate;
 
+import org.skyshard.plan.Aggregate;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.plan.PlanNode;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
@@ -7,22 +10,26 @@ import org.skyshard.executor.operator.RowBatch;
 /** A COMPLETE or FINAL aggregate over input in any order. It emits its groups at the end of each unit. */
 final class HashAggregateOperator implements Operator {
     private final boolean merging;
-    private final HashAggregation aggregation;
+    private final OperandLayout operands;
+private final RadixAggregation aggregation;
     private final Operator downstream;
 
-    HashAggregateOperator(AggregateLayout layout, boolean merging, ExecutionContext context, Operator downstream) {
-        this.merging = merging;
+    HashAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+        merging = node.getAggregate().getMode() == Aggregate.Mode.FINAL;
+operands = new OperandLayout(node);
         this.downstream = downstream;
-        aggregation = new HashAggregation(layout, context, 1);
+        aggregation = new RadixAggregation(operands, context, 1);
     }
 
     @Override
     public void consume(RowBatch batch) {
-        if (merging) {
-            aggregation.mergeStates(batch);
-        } else {
-            aggregation.addRows(batch);
-        }
+        if (!merging) {
+aggregation.addRows(operands.selectOperands(batch));
+} else if (batch instanceof PlainRowBatch received && !operands.hasStates(received.batch())) {
+aggregation.addRows(batch);
+} else {
+aggregation.mergeStates(batch);
+}
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,7 +85,17 @@ final class HashAggregation implements AutoCloseable {
         }
     }
 
-    private void reserveMemory() {
+    /** Returns the table if it has all input so far, and otherwise null. */
+@Nullable GroupStates getUnspilledStates() { return spill == null ? states : null; }
+
+/** Empties the table, and passes its keys and serialized states to the consumer. */
+void drainStates(Consumer<Batch> consumer) {
+states.writeStates(consumer);
+states = new GroupStates(layout);
+memory.close();
+}
+
+private void reserveMemory() {
         if (!memory.tryResize(states.getRetainedBytes())) {
             spillStates();
         }
@@ -99,7 +110,7 @@ final class HashAggregation implements AutoCloseable {
                     .forEach(spilledKeys::add);
         }
         PartitionedSpill files = spill;
-        states.writeStates(batch -> {
+        drainStates(batch -> {
             int count = batch.rowCount();
             int[] rows = Indexes.createSequence(0, count);
             long[] hashes = new long[count];
@@ -115,8 +126,6 @@ final class HashAggregation implements AutoCloseable {
             }
             files.append(batch, rows, partitions, count);
         });
-        states = new GroupStates(layout);
-        memory.close();
         return files;
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.executor.output;
 
+import org.skyshard.executor.operator.UnaggregatedBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -38,7 +39,10 @@ public final class OutputPartitioner implements Operator {
     /** The rows of an output with several partitions. */
     private final @Nullable PartitionBuffer buffer;
 
-    private @Nullable RangeBoundaries ranges;
+    /** The rows that a partial aggregate passes on. */
+private @Nullable PartitionBuffer unaggregatedBuffer;
+
+private @Nullable RangeBoundaries ranges;
     private int[] partitions = {};
     private long[] hashes = {};
 
@@ -61,8 +65,16 @@ public final class OutputPartitioner implements Operator {
         int count = batch.getSelection().getCount();
         if (buffer != null) {
             assignPartitions(batch, count);
-            buffer.append(
-                    RowCopier.viewColumns(batch, types.size()),
+            PartitionBuffer target = buffer;
+int columnCount = types.size();
+if (batch instanceof UnaggregatedBatch rows) {
+if (unaggregatedBuffer == null) {
+unaggregatedBuffer = new PartitionBuffer(rows.types(), stage.getOutput().getPartitionCount(), context.getMemory(), sink);
+}
+target = unaggregatedBuffer;
+columnCount = rows.types().size();
+}
+target.append(RowCopier.viewColumns(batch, columnCount),
                     batch.getSelection().getRows(),
                     partitions,
                     count);
@@ -92,6 +104,7 @@ public final class OutputPartitioner implements Operator {
         if (buffer != null) {
             buffer.flush();
         }
+if (unaggregatedBuffer != null) { unaggregatedBuffer.flush(); }
     }
 
     @Override
@@ -99,6 +112,7 @@ public final class OutputPartitioner implements Operator {
         if (buffer != null) {
             buffer.close();
         }
+if (unaggregatedBuffer != null) { unaggregatedBuffer.close(); }
     }
 
     private void writePendingRows() {

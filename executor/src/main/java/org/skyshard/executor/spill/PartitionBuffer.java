@@ -13,6 +13,9 @@ import org.skyshard.executor.OutputSink;
 public final class PartitionBuffer implements AutoCloseable {
     private static final long MAXIMUM_BYTES = 8 << 20;
 
+/** With many partitions the limit grows, so that batches stay larger than their overhead: 128 MB for 16,384. */
+private static final long BYTES_PER_PARTITION = 8 << 10;
+
     private final List<DataType> types;
     private final OutputSink sink;
     private final MemoryReservation memory;
@@ -39,7 +42,7 @@ public final class PartitionBuffer implements AutoCloseable {
                 start = ends[partition];
             }
         }
-        if (retainedBytes > MAXIMUM_BYTES || !memory.tryResize(retainedBytes)) {
+        if (retainedBytes > Math.max(MAXIMUM_BYTES, BYTES_PER_PARTITION * builders.length) || !memory.tryResize(retainedBytes)) {
             flush();
         }
     }

@@ -1,5 +1,7 @@
 package org.skyshard.planner.physical;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,9 @@ import org.skyshard.planner.scalar.Types;
 final class GroupingPlanner {
     /** The assumed number of partial states of one group that each worker sends. */
     private static final int PARTIALS_PER_WORKER = 4;
+
+/** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
+private static final int STATE_COST_IN_ROWS = 12;
     /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
     private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
@@ -52,17 +57,25 @@ final class GroupingPlanner {
         }
         List<Column> stateColumns = new ArrayList<>(keys);
         aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
-        List<Fragment> partials = StagePlanner.mapBranches(
-                inputs,
-                input -> Fragment.create(
-                        input.createParent().setAggregate(encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL)),
-                        stateColumns,
-                        input.distribution()));
-        Fragment merged = stages.colocate(
-                StagePlanner.mapBranches(
-                        partials, partial -> partial.isSingle() ? stages.materialize(partial) : partial),
-                keys,
-                estimateStateBytes(aggregate, stateColumns));
+        double stateBytes = estimateStateBytes(aggregate, stateColumns);
+boolean isPartitioned = !keys.isEmpty() && stateBytes > stages.getOptions().gatherBytes();
+Set<Column> rowColumns = new LinkedHashSet<>(keys);
+operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
+double inputRows = estimator.estimateRows(aggregate.input());
+// Unaggregated rows replace the states if those would be larger.
+double exchangeBytes = Math.min(stateBytes, inputRows * Estimator.estimateRowBytes(List.copyOf(rowColumns)));
+if (isPartitioned && aggregate.calls().values().stream().anyMatch(GroupingPlanner::retainsAllRows)) {
+return aggregateInPlace(aggregate, stages.partitionByHash(StagePlanner.mapBranches(inputs, input -> input.select(List.copyOf(rowColumns))), keys, stages.choosePartitionCount(exchangeBytes)));
+}
+List<Fragment> partials = StagePlanner.mapBranches(inputs, input -> {
+Aggregate.Builder partial = encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL);
+if (isPartitioned) {
+partial.setPartialGroupLimit((long) (inputRows / stages.getCoreCount() / STATE_COST_IN_ROWS));
+}
+Fragment states = Fragment.create(input.createParent().setAggregate(partial), stateColumns, input.distribution());
+return states.isSingle() && !isPartitioned ? stages.materialize(states) : states;
+});
+Fragment merged = isPartitioned ? stages.partitionByHash(partials, keys, stages.choosePartitionCount(exchangeBytes)) : stages.gather(partials);
         Aggregate.Builder message = encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL)
                 .clearKeyColumns()
                 .addAllKeyColumns(merged.getIndexes(keys));
@@ -168,7 +181,11 @@ final class GroupingPlanner {
         return bytes;
     }
 
-    private static void addOperands(Aggregation call, List<Scalar> operands) {
+    private static boolean retainsAllRows(Aggregation call) {
+return call.isPercentile() && !call.distinct() && call.arguments().size() == 1 && call.filter().equals(Constant.TRUE);
+}
+
+private static void addOperands(Aggregation call, List<Scalar> operands) {
         operands.addAll(call.arguments());
         if (!call.filter().equals(Constant.TRUE)) {
             operands.add(call.filter());

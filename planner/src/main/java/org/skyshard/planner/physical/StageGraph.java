@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import org.skyshard.planner.PlanningContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.plan.ChunkRouting;
@@ -19,17 +20,25 @@ import org.skyshard.planner.scalar.Column;
  * fragments with the same columns, whose union is its rows.
  */
 final class StageGraph {
-    private static final int MAXIMUM_PARTITIONS = 512;
+    /** Every producing thread buffers rows for each partition. */
+private static final int MAXIMUM_PARTITIONS = 16_384;
+
+private static final int MAXIMUM_PARTITIONS_PER_CORE = 16;
+
+/** To occupy more cores, partitions shrink to this fraction of their target size. */
+private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 16;
+
+
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();
 
     private final List<Stage> stages = new ArrayList<>();
     private final PlannerOptions options;
-    private final int workerCount;
+    private final PlanningContext context;
 
-    StageGraph(PlannerOptions options, int workerCount) {
+    StageGraph(PlannerOptions options, PlanningContext context) {
         this.options = options;
-        this.workerCount = Math.max(1, workerCount);
+        this.context = context;
     }
 
     PlannerOptions getOptions() {
@@ -37,8 +46,10 @@ final class StageGraph {
     }
 
     int getWorkerCount() {
-        return workerCount;
-    }
+        return Math.max(1, context.getWorkerCount());
+}
+
+int getCoreCount() { return Math.max(1, context.getCoreCount()); }
 
     /** Completes the plan with the fragment as its last stage. */
     QueryPlan.Builder finish(Fragment result) {
@@ -103,11 +114,12 @@ final class StageGraph {
         return exchange(fragment, output, Distribution.UNPLACED);
     }
 
-    /** Returns enough partitions to bound their size, and to use up to 16 workers even for a small exchange. */
-    int choosePartitionCount(double bytes) {
-        double count =
-                Math.max(Math.ceil(bytes / Math.max(1, options.partitionBytes())), Math.min(2 * workerCount, 16));
-        return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, Math.max(64, 8 * workerCount)));
+    /** Returns the same number of partitions for each core, or fewer than one for each if they would be too small. */
+int choosePartitionCount(double bytes) {
+int coreCount = getCoreCount();
+double fullCount = bytes / Math.max(1, options.partitionBytes());
+double count = Math.min(Math.ceil(fullCount / coreCount) * coreCount, Math.ceil(fullCount / MINIMUM_PARTITION_FRACTION));
+return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, MAXIMUM_PARTITIONS_PER_CORE * coreCount));
     }
 
     private Fragment partition(List<Fragment> branches, StageOutput output, List<Column> hashKeys) {

@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import org.skyshard.planner.PlanningContext;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,9 +37,9 @@ public final class StagePlanner {
     /** The limits of the filters being planned, each until its window is reached. */
     private final IdentityHashMap<Relation.Window, RankLimit> rankLimits = new IdentityHashMap<>();
 
-    public StagePlanner(Estimator estimator, PlannerOptions options, int workerCount, double overlapDegrees) {
+    public StagePlanner(Estimator estimator, PlannerOptions options, PlanningContext context, double overlapDegrees) {
         this.estimator = estimator;
-        this.stages = new StageGraph(options, workerCount);
+        this.stages = new StageGraph(options, context);
         this.overlapDegrees = overlapDegrees;
     }
 
