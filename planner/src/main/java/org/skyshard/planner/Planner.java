@@ -52,8 +52,8 @@ public final class Planner {
             Estimator estimator = new Estimator();
             Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees())
                     .optimize(query.relation(), query.getFieldColumns());
-            QueryPlan plan = new StagePlanner(estimator, options, context, binder.getOverlapDegrees())
-                    .createPlan(relation);
+            QueryPlan plan =
+                    new StagePlanner(estimator, options, context, binder.getOverlapDegrees()).createPlan(relation);
             return new PlannedQuery(
                     plan,
                     createResultColumns(query.fields()),

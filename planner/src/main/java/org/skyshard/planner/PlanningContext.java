@@ -18,8 +18,10 @@ public interface PlanningContext {
 
     int getWorkerCount();
 
-/** Returns the number of cores of all workers together. */
-default int getCoreCount() { return getWorkerCount(); }
+    /** Returns the number of cores of all workers together. */
+    default int getCoreCount() {
+        return getWorkerCount();
+    }
 
     /** Returns the seed of RAND(), which is fixed for the query so that retries are deterministic. */
     long getRandomSeed();

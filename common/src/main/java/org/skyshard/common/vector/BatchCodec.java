@@ -42,7 +42,9 @@ public final class BatchCodec {
     public static ByteBuffer encode(Batch batch, @Nullable ByteBuffer reusable) {
         int rowCount = batch.rowCount();
         List<ColumnVector> columns = new ArrayList<>(batch.columns());
-        columns.replaceAll(column -> column instanceof BytesColumn strings && !hasEntryPerRow(strings, rowCount) ? Vectors.copyRange(column, 0, rowCount) : column);
+        columns.replaceAll(column -> column instanceof BytesColumn strings && !hasEntryPerRow(strings, rowCount)
+                ? Vectors.copyRange(column, 0, rowCount)
+                : column);
         long totalBytes = HEADER_BYTES;
         for (ColumnVector column : columns) {
             totalBytes += getEncodedBytes(column, rowCount);
@@ -98,13 +100,16 @@ public final class BatchCodec {
     }
 
     /** Returns true if row i has entry i and there are no others, as for aggregate states, so that a copy removes nothing. */
-private static boolean hasEntryPerRow(BytesColumn column, int rowCount) {
-boolean matches = column.dictionary().size() == rowCount && column.dictionary().offsets()[0] == 0;
-for (int row = 0; matches && row < rowCount; row++) { matches = column.codes()[row] == row; }
-return matches;
-}
+    private static boolean hasEntryPerRow(BytesColumn column, int rowCount) {
+        boolean matches =
+                column.dictionary().size() == rowCount && column.dictionary().offsets()[0] == 0;
+        for (int row = 0; matches && row < rowCount; row++) {
+            matches = column.codes()[row] == row;
+        }
+        return matches;
+    }
 
-private static boolean hasByteCodes(int entryCount) {
+    private static boolean hasByteCodes(int entryCount) {
         return entryCount <= Byte.MAX_VALUE;
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.query;
 
-import org.skyshard.cluster.membership.NodeInfo;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -174,11 +174,15 @@ public final class QueryPreparer {
         }
 
         @Override
-public int getCoreCount() {
-return getWorkerCount() * runtime.getMembership().getWorkers().stream().mapToInt(NodeInfo::coreCount).max().orElse(1);
-}
+        public int getCoreCount() {
+            return getWorkerCount()
+                    * runtime.getMembership().getWorkers().stream()
+                            .mapToInt(NodeInfo::coreCount)
+                            .max()
+                            .orElse(1);
+        }
 
-@Override
+        @Override
         public long getRandomSeed() {
             return queryId.hashCode();
         }

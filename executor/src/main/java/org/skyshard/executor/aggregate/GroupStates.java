@@ -41,6 +41,11 @@ final class GroupStates {
         return layout.getKeyCount() == 0 ? 1 : table.getGroupCount();
     }
 
+    /** See {@link CachedGroupTable#expectHashedKeys}. */
+    void expectHashedKeys(int count) {
+        table.expectHashedKeys(count);
+    }
+
     /** Returns the number of rows added or merged. */
     long getRowCount() {
         return rowCount;

@@ -1,22 +1,22 @@
 package org.skyshard.executor.aggregate;
 
-import org.skyshard.plan.Aggregate;
-import org.skyshard.executor.operator.PlainRowBatch;
-import org.skyshard.plan.PlanNode;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.PlanNode;
 
 /** A COMPLETE or FINAL aggregate over input in any order. It emits its groups at the end of each unit. */
 final class HashAggregateOperator implements Operator {
     private final boolean merging;
     private final OperandLayout operands;
-private final RadixAggregation aggregation;
+    private final RadixAggregation aggregation;
     private final Operator downstream;
 
     HashAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
         merging = node.getAggregate().getMode() == Aggregate.Mode.FINAL;
-operands = new OperandLayout(node);
+        operands = new OperandLayout(node);
         this.downstream = downstream;
         aggregation = new RadixAggregation(operands, context, 1);
     }
@@ -24,12 +24,12 @@ operands = new OperandLayout(node);
     @Override
     public void consume(RowBatch batch) {
         if (!merging) {
-aggregation.addRows(operands.selectOperands(batch));
-} else if (batch instanceof PlainRowBatch received && !operands.hasStates(received.batch())) {
-aggregation.addRows(batch);
-} else {
-aggregation.mergeStates(batch);
-}
+            aggregation.addRows(operands.selectOperands(batch));
+        } else if (batch instanceof PlainRowBatch received && !operands.hasStates(received.batch())) {
+            aggregation.addRows(batch);
+        } else {
+            aggregation.mergeStates(batch);
+        }
     }
 
     @Override

@@ -1,9 +1,9 @@
 package org.skyshard.executor.aggregate;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
@@ -86,16 +86,19 @@ final class HashAggregation implements AutoCloseable {
     }
 
     /** Returns the table if it has all input so far, and otherwise null. */
-@Nullable GroupStates getUnspilledStates() { return spill == null ? states : null; }
+    @Nullable
+    GroupStates getUnspilledStates() {
+        return spill == null ? states : null;
+    }
 
-/** Empties the table, and passes its keys and serialized states to the consumer. */
-void drainStates(Consumer<Batch> consumer) {
-states.writeStates(consumer);
-states = new GroupStates(layout);
-memory.close();
-}
+    /** Empties the table, and passes its keys and serialized states to the consumer. */
+    void drainStates(Consumer<Batch> consumer) {
+        states.writeStates(consumer);
+        states = new GroupStates(layout);
+        memory.close();
+    }
 
-private void reserveMemory() {
+    private void reserveMemory() {
         if (!memory.tryResize(states.getRetainedBytes())) {
             spillStates();
         }

@@ -1,117 +1,144 @@
 package org.skyshard.executor.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.executor.hash.FrequentKeys;
-import org.skyshard.executor.spill.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
-import org.skyshard.plan.PlanNode;
 import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.SubsetRowBatch;
+import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.PlanNode;
+
 /**
  * A PARTIAL aggregate. It never spills: when its table is full it emits the states and starts again. If there are too many
  * groups for a table to reduce the input, and the plan allows it, the rows pass unaggregated, which is smaller than a state
  * for each. Frequent keys are still aggregated, so that they do not overload their partitions.
  */
 final class PartialAggregateOperator implements Operator {
-private static final long MAXIMUM_BYTES = 48 << 20;
+    private static final long MAXIMUM_BYTES = 48 << 20;
 
-/** The limit for a table whose keys recur only after more groups than {@link #MAXIMUM_BYTES} hold. */
-private static final long EXTENDED_BYTES = 256 << 20;
+    /** The limit for a table whose keys recur only after more groups than {@link #MAXIMUM_BYTES} hold. */
+    private static final long EXTENDED_BYTES = 256 << 20;
 
-/** Bounds the size of one serialized list of values. */
-private static final long VALUE_LIST_BYTES = 4 << 20;
+    /** Bounds the size of one serialized list of values. */
+    private static final long VALUE_LIST_BYTES = 4 << 20;
 
-/** The groups from which the frequency of repeated keys predicts the total. */
-private static final int SAMPLE_GROUP_COUNT = 1 << 15;
+    /** The groups from which the frequency of repeated keys predicts the total. */
+    private static final int SAMPLE_GROUP_COUNT = 1 << 15;
 
-private static final int MINIMUM_ROWS_PER_GROUP = 4;
-private static final int SUFFICIENT_ROWS_PER_GROUP = 16;
+    private static final int MINIMUM_ROWS_PER_GROUP = 4;
+    private static final int SUFFICIENT_ROWS_PER_GROUP = 16;
 
-/** The rows that pass unaggregated for each row of the table that did not reduce, before the next attempt. */
-private static final int RETRY_FACTOR = 128;
+    /** The rows that pass unaggregated for each row of the table that did not reduce, before the next attempt. */
+    private static final int RETRY_FACTOR = 128;
 
-private final PlanNode node;
-private final AggregateLayout layout;
-private final Operator downstream;
-private final MemoryReservation memory;
-private long maximumBytes;
-private GroupStates states;
-private @Nullable Bypass bypass;
-private long rowsUntilRetry;
+    private final PlanNode node;
+    private final AggregateLayout layout;
+    private final Operator downstream;
+    private final MemoryReservation memory;
+    private long maximumBytes;
+    private GroupStates states;
+    private @Nullable Bypass bypass;
+    private long rowsUntilRetry;
 
-private record Bypass(OperandLayout operands, FrequentKeys frequentKeys) {}
+    private record Bypass(OperandLayout operands, FrequentKeys frequentKeys) {}
 
-PartialAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
-this.node = node;
-this.downstream = downstream;
-layout = new AggregateLayout(node);
-memory = new MemoryReservation(context.getMemory());
-boolean hasValueList = layout.getStates().stream().anyMatch(StateDefinition::isValueList);
-maximumBytes = hasValueList ? VALUE_LIST_BYTES : MAXIMUM_BYTES;
-states = new GroupStates(layout);
-}
+    PartialAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+        this.node = node;
+        this.downstream = downstream;
+        layout = new AggregateLayout(node);
+        memory = new MemoryReservation(context.getMemory());
+        boolean hasValueList = layout.getStates().stream().anyMatch(StateDefinition::isValueList);
+        maximumBytes = hasValueList ? VALUE_LIST_BYTES : MAXIMUM_BYTES;
+        states = new GroupStates(layout);
+    }
 
-@Override
-public void consume(RowBatch batch) {
-if (bypass == null) { states.addRows(batch); } else { passRows(batch, bypass); }
-long bytes = states.getRetainedBytes();
-boolean mayBypass = bypass == null && node.getAggregate().hasPartialGroupLimit();
-if (mayBypass && bytes > MAXIMUM_BYTES && maximumBytes == MAXIMUM_BYTES && !reducesBy(SUFFICIENT_ROWS_PER_GROUP)) {
-maximumBytes = EXTENDED_BYTES;
-}
-boolean isFull = bytes > maximumBytes || !memory.tryResize(bytes);
-if (mayBypass && !reducesBy(MINIMUM_ROWS_PER_GROUP) && (isFull || predictsTooManyGroups(bytes))) {
-bypass = new Bypass(new OperandLayout(node), new FrequentKeys());
-rowsUntilRetry = RETRY_FACTOR * states.getRowCount();
-emitStates();
-} else if (isFull) {
-emitStates();
-}
-}
+    @Override
+    public void consume(RowBatch batch) {
+        if (bypass == null) {
+            states.addRows(batch);
+        } else {
+            passRows(batch, bypass);
+        }
+        long bytes = states.getRetainedBytes();
+        boolean mayBypass = bypass == null && node.getAggregate().hasPartialGroupLimit();
+        if (mayBypass
+                && bytes > MAXIMUM_BYTES
+                && maximumBytes == MAXIMUM_BYTES
+                && !reducesBy(SUFFICIENT_ROWS_PER_GROUP)) {
+            maximumBytes = EXTENDED_BYTES;
+        }
+        boolean isFull = bytes > maximumBytes || !memory.tryResize(bytes);
+        if (mayBypass && !reducesBy(MINIMUM_ROWS_PER_GROUP) && (isFull || predictsTooManyGroups(bytes))) {
+            bypass = new Bypass(new OperandLayout(node), new FrequentKeys());
+            rowsUntilRetry = RETRY_FACTOR * states.getRowCount();
+            emitStates();
+        } else if (isFull) {
+            emitStates();
+        }
+    }
 
-@Override public void finishUnit() { downstream.finishUnit(); }
+    @Override
+    public void finishUnit() {
+        downstream.finishUnit();
+    }
 
-@Override
-public void flush() {
-if (states.getRowCount() > 0) { emitStates(); }
-downstream.flush();
-}
+    @Override
+    public void flush() {
+        if (states.getRowCount() > 0) {
+            emitStates();
+        }
+        downstream.flush();
+    }
 
-@Override public void close() { memory.close(); }
+    @Override
+    public void close() {
+        memory.close();
+    }
 
-private boolean reducesBy(int rowsPerGroup) { return states.getRowCount() >= (long) rowsPerGroup * states.getGroupCount(); }
+    private boolean reducesBy(int rowsPerGroup) {
+        return states.getRowCount() >= (long) rowsPerGroup * states.getGroupCount();
+    }
 
-/** Among n rows that are drawn evenly from G groups, about n^2 / 2G repeat an earlier key. */
-private boolean predictsTooManyGroups(long bytes) {
-long groupLimit = node.getAggregate().getPartialGroupLimit();
-int groupCount = states.getGroupCount();
-if (groupCount < Math.min(SAMPLE_GROUP_COUNT, groupLimit)) { return false; }
-double rowCount = (double) states.getRowCount();
-double totalCount = rowCount * groupCount / (2 * (rowCount - groupCount));
-return Math.max(totalCount, groupCount) > groupLimit || totalCount / groupCount * (double) bytes > EXTENDED_BYTES;
-}
+    /** Among n rows that are drawn evenly from G groups, about n^2 / 2G repeat an earlier key. */
+    private boolean predictsTooManyGroups(long bytes) {
+        long groupLimit = node.getAggregate().getPartialGroupLimit();
+        int groupCount = states.getGroupCount();
+        if (groupCount < Math.min(SAMPLE_GROUP_COUNT, groupLimit)) {
+            return false;
+        }
+        double rowCount = (double) states.getRowCount();
+        double totalCount = rowCount * groupCount / (2 * (rowCount - groupCount));
+        return Math.max(totalCount, groupCount) > groupLimit
+                || totalCount / groupCount * (double) bytes > EXTENDED_BYTES;
+    }
 
-private void passRows(RowBatch batch, Bypass current) {
-Selection rows = batch.getSelection();
-Selection frequent = current.frequentKeys().findFrequentRows(RowCopier.viewColumns(batch, layout.getKeyColumns()), rows, batch.getRowCount());
-RowBatch passed = batch;
-if (frequent.getCount() > 0) {
-states.addRows(new SubsetRowBatch(batch, frequent));
-passed = new SubsetRowBatch(batch, new RowSelection().setDifference(rows, frequent.getBitmap(), batch.getRowCount()));
-}
-if (passed.getSelection().getCount() > 0) { downstream.consume(current.operands().selectOperands(passed)); }
-rowsUntilRetry -= rows.getCount();
-if (rowsUntilRetry <= 0) { bypass = null; }
-}
+    private void passRows(RowBatch batch, Bypass current) {
+        Selection rows = batch.getSelection();
+        Selection frequent = current.frequentKeys()
+                .findFrequentRows(RowCopier.viewColumns(batch, layout.getKeyColumns()), rows, batch.getRowCount());
+        RowBatch passed = batch;
+        if (frequent.getCount() > 0) {
+            states.addRows(new SubsetRowBatch(batch, frequent));
+            passed = new SubsetRowBatch(
+                    batch, new RowSelection().setDifference(rows, frequent.getBitmap(), batch.getRowCount()));
+        }
+        if (passed.getSelection().getCount() > 0) {
+            downstream.consume(current.operands().selectOperands(passed));
+        }
+        rowsUntilRetry -= rows.getCount();
+        if (rowsUntilRetry <= 0) {
+            bypass = null;
+        }
+    }
 
-private void emitStates() {
-states.writeStates(batch -> downstream.consume(new PlainRowBatch(batch)));
-states = new GroupStates(layout);
-memory.close();
-}
+    private void emitStates() {
+        states.writeStates(batch -> downstream.consume(new PlainRowBatch(batch)));
+        states = new GroupStates(layout);
+        memory.close();
+    }
 }

@@ -56,7 +56,7 @@ public final class CachedGroupTable {
     /** As {@link #insertRows}, for the selected ones of {@code rowCount} rows. */
     public void insertSelection(List<ColumnVector> keys, Selection selection, int rowCount, int[] groupIds) {
         int count = selection.getCount();
-        if (table.getGroupCount() == 0 && count > 2 * FIRST_SAMPLE_ROW_COUNT) {
+        if (table.getGroupCount() == 0 && cacheBackoff == 0 && count > 2 * FIRST_SAMPLE_ROW_COUNT) {
             insertRows(keys, selection.getRows(), FIRST_SAMPLE_ROW_COUNT, groupIds);
             replaceCache();
         }
@@ -77,6 +77,14 @@ public final class CachedGroupTable {
             }
         }
         reviewCache();
+    }
+
+    /** Sizes an empty table for about {@code count} keys that were selected by hash, and so are too sparse to cache. */
+    public void expectHashedKeys(int count) {
+        table.reserveGroups(count);
+        groupCountAtLastAttempt = count;
+
+        cacheBackoff = Integer.SIZE - 2;
     }
 
     public int getGroupCount() {

@@ -70,6 +70,14 @@ public final class GroupTable {
         }
     }
 
+    /** Sizes an empty table for {@code count} groups, so that inserting them moves nothing. */
+    void reserveGroups(int count) {
+        int slotCount = Integer.highestOneBit(Math.max(count, INITIAL_SLOT_COUNT)) * 4;
+        slots = new long[2 * slotCount];
+        slotLimit = slotCount / 2;
+        groupCapacity = count;
+    }
+
     /** Frees the slots, which the next {@link #insertRows} builds again. Until then a {@link Lookup} is invalid. */
     void releaseSlots() {
         slots = new long[2 * INITIAL_SLOT_COUNT];

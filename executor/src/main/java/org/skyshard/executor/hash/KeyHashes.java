@@ -52,6 +52,20 @@ public final class KeyHashes {
 
     private static void combineColumn(ColumnVector key, int[] rows, int count, long[] hashes) {
         switch (key) {
+            case IntColumn(int[] values, long[] nulls)
+            when nulls == null -> {
+                for (int i = 0; i < count; i++) {
+                    hashes[i] = addWord(hashes[i], values[rows[i]]);
+                }
+                mixHashes(hashes, count);
+            }
+            case LongColumn(long[] values, long[] nulls)
+            when nulls == null -> {
+                for (int i = 0; i < count; i++) {
+                    hashes[i] = addWord(hashes[i], values[rows[i]]);
+                }
+                mixHashes(hashes, count);
+            }
             case IntColumn column -> {
                 for (int i = 0; i < count; i++) {
                     hashes[i] = combineWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : column.values()[rows[i]]);
@@ -105,7 +119,18 @@ public final class KeyHashes {
     }
 
     private static long combineWord(long hash, long word) {
-        return mixBits((hash + 1) * GOLDEN_RATIO + word);
+        return mixBits(addWord(hash, word));
+    }
+
+    private static long addWord(long hash, long word) {
+        return (hash + 1) * GOLDEN_RATIO + word;
+    }
+
+    /** The compiler vectorizes this loop, but not one that also gathers the words. */
+    private static void mixHashes(long[] hashes, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = mixBits(hashes[i]);
+        }
     }
 
     /** The SplitMix64 finalizer. */

@@ -1,6 +1,5 @@
 package org.skyshard.executor.output;
 
-import org.skyshard.executor.operator.UnaggregatedBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -11,6 +10,7 @@ import org.skyshard.executor.OutputSink;
 import org.skyshard.executor.hash.KeyHashes;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.UnaggregatedBatch;
 import org.skyshard.executor.spill.PartitionBuffer;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.Aggregate;
@@ -40,9 +40,9 @@ public final class OutputPartitioner implements Operator {
     private final @Nullable PartitionBuffer buffer;
 
     /** The rows that a partial aggregate passes on. */
-private @Nullable PartitionBuffer unaggregatedBuffer;
+    private @Nullable PartitionBuffer unaggregatedBuffer;
 
-private @Nullable RangeBoundaries ranges;
+    private @Nullable RangeBoundaries ranges;
     private int[] partitions = {};
     private long[] hashes = {};
 
@@ -66,15 +66,17 @@ private @Nullable RangeBoundaries ranges;
         if (buffer != null) {
             assignPartitions(batch, count);
             PartitionBuffer target = buffer;
-int columnCount = types.size();
-if (batch instanceof UnaggregatedBatch rows) {
-if (unaggregatedBuffer == null) {
-unaggregatedBuffer = new PartitionBuffer(rows.types(), stage.getOutput().getPartitionCount(), context.getMemory(), sink);
-}
-target = unaggregatedBuffer;
-columnCount = rows.types().size();
-}
-target.append(RowCopier.viewColumns(batch, columnCount),
+            int columnCount = types.size();
+            if (batch instanceof UnaggregatedBatch rows) {
+                if (unaggregatedBuffer == null) {
+                    unaggregatedBuffer = new PartitionBuffer(
+                            rows.types(), stage.getOutput().getPartitionCount(), context.getMemory(), sink);
+                }
+                target = unaggregatedBuffer;
+                columnCount = rows.types().size();
+            }
+            target.append(
+                    RowCopier.viewColumns(batch, columnCount),
                     batch.getSelection().getRows(),
                     partitions,
                     count);
@@ -104,7 +106,9 @@ target.append(RowCopier.viewColumns(batch, columnCount),
         if (buffer != null) {
             buffer.flush();
         }
-if (unaggregatedBuffer != null) { unaggregatedBuffer.flush(); }
+        if (unaggregatedBuffer != null) {
+            unaggregatedBuffer.flush();
+        }
     }
 
     @Override
@@ -112,7 +116,9 @@ if (unaggregatedBuffer != null) { unaggregatedBuffer.flush(); }
         if (buffer != null) {
             buffer.close();
         }
-if (unaggregatedBuffer != null) { unaggregatedBuffer.close(); }
+        if (unaggregatedBuffer != null) {
+            unaggregatedBuffer.close();
+        }
     }
 
     private void writePendingRows() {

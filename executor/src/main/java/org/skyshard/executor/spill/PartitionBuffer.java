@@ -13,18 +13,24 @@ import org.skyshard.executor.OutputSink;
 public final class PartitionBuffer implements AutoCloseable {
     private static final long MAXIMUM_BYTES = 8 << 20;
 
-/** With many partitions the limit grows, so that batches stay larger than their overhead: 128 MB for 16,384. */
-private static final long BYTES_PER_PARTITION = 8 << 10;
+    /** With many partitions the limit grows, so that batches stay larger than their overhead: 128 MB for 16,384. */
+    private static final long BYTES_PER_PARTITION = 8 << 10;
 
     private final List<DataType> types;
     private final OutputSink sink;
     private final MemoryReservation memory;
     private final @Nullable BatchBuilder[] builders;
     private final int[] ends;
+    private final int batchRowCount;
     private int[] groupedRows = {};
     private long retainedBytes;
 
     public PartitionBuffer(List<DataType> types, int partitionCount, MemoryBudget budget, OutputSink sink) {
+        this(types, partitionCount, Batch.TARGET_ROW_COUNT, budget, sink);
+    }
+
+    PartitionBuffer(List<DataType> types, int partitionCount, int batchRowCount, MemoryBudget budget, OutputSink sink) {
+        this.batchRowCount = batchRowCount;
         this.types = types;
         this.sink = sink;
         memory = new MemoryReservation(budget);
@@ -42,7 +48,8 @@ private static final long BYTES_PER_PARTITION = 8 << 10;
                 start = ends[partition];
             }
         }
-        if (retainedBytes > Math.max(MAXIMUM_BYTES, BYTES_PER_PARTITION * builders.length) || !memory.tryResize(retainedBytes)) {
+        if (retainedBytes > Math.max(MAXIMUM_BYTES, BYTES_PER_PARTITION * builders.length)
+                || !memory.tryResize(retainedBytes)) {
             flush();
         }
     }
@@ -94,7 +101,7 @@ private static final long BYTES_PER_PARTITION = 8 << 10;
             retainedBytes -= builder.getRetainedBytes();
         }
         builder.appendRows(batch, groupedRows, offset, count);
-        if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT) {
+        if (builder.getRowCount() >= batchRowCount) {
             sink.write(partition, builder.getBatch());
             builder.clear();
         }

@@ -1,12 +1,12 @@
 package org.skyshard.planner.physical;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
@@ -30,8 +30,8 @@ final class GroupingPlanner {
     /** The assumed number of partial states of one group that each worker sends. */
     private static final int PARTIALS_PER_WORKER = 4;
 
-/** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
-private static final int STATE_COST_IN_ROWS = 12;
+    /** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
+    private static final int STATE_COST_IN_ROWS = 12;
     /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
     private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
@@ -58,24 +58,33 @@ private static final int STATE_COST_IN_ROWS = 12;
         List<Column> stateColumns = new ArrayList<>(keys);
         aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
         double stateBytes = estimateStateBytes(aggregate, stateColumns);
-boolean isPartitioned = !keys.isEmpty() && stateBytes > stages.getOptions().gatherBytes();
-Set<Column> rowColumns = new LinkedHashSet<>(keys);
-operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
-double inputRows = estimator.estimateRows(aggregate.input());
-// Unaggregated rows replace the states if those would be larger.
-double exchangeBytes = Math.min(stateBytes, inputRows * Estimator.estimateRowBytes(List.copyOf(rowColumns)));
-if (isPartitioned && aggregate.calls().values().stream().anyMatch(GroupingPlanner::retainsAllRows)) {
-return aggregateInPlace(aggregate, stages.partitionByHash(StagePlanner.mapBranches(inputs, input -> input.select(List.copyOf(rowColumns))), keys, stages.choosePartitionCount(exchangeBytes)));
-}
-List<Fragment> partials = StagePlanner.mapBranches(inputs, input -> {
-Aggregate.Builder partial = encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL);
-if (isPartitioned) {
-partial.setPartialGroupLimit((long) (inputRows / stages.getCoreCount() / STATE_COST_IN_ROWS));
-}
-Fragment states = Fragment.create(input.createParent().setAggregate(partial), stateColumns, input.distribution());
-return states.isSingle() && !isPartitioned ? stages.materialize(states) : states;
-});
-Fragment merged = isPartitioned ? stages.partitionByHash(partials, keys, stages.choosePartitionCount(exchangeBytes)) : stages.gather(partials);
+        boolean isPartitioned =
+                !keys.isEmpty() && stateBytes > stages.getOptions().gatherBytes();
+        Set<Column> rowColumns = new LinkedHashSet<>(keys);
+        operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
+        double inputRows = estimator.estimateRows(aggregate.input());
+        // Unaggregated rows replace the states if those would be larger.
+        double exchangeBytes = Math.min(stateBytes, inputRows * Estimator.estimateRowBytes(List.copyOf(rowColumns)));
+        if (isPartitioned && aggregate.calls().values().stream().anyMatch(GroupingPlanner::retainsAllRows)) {
+            return aggregateInPlace(
+                    aggregate,
+                    stages.partitionByHash(
+                            StagePlanner.mapBranches(inputs, input -> input.select(List.copyOf(rowColumns))),
+                            keys,
+                            stages.choosePartitionCount(exchangeBytes)));
+        }
+        List<Fragment> partials = StagePlanner.mapBranches(inputs, input -> {
+            Aggregate.Builder partial = encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL);
+            if (isPartitioned) {
+                partial.setPartialGroupLimit((long) (inputRows / stages.getCoreCount() / STATE_COST_IN_ROWS));
+            }
+            Fragment states =
+                    Fragment.create(input.createParent().setAggregate(partial), stateColumns, input.distribution());
+            return states.isSingle() && !isPartitioned ? stages.materialize(states) : states;
+        });
+        Fragment merged = isPartitioned
+                ? stages.partitionByHash(partials, keys, stages.choosePartitionCount(exchangeBytes))
+                : stages.gather(partials);
         Aggregate.Builder message = encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL)
                 .clearKeyColumns()
                 .addAllKeyColumns(merged.getIndexes(keys));
@@ -182,10 +191,13 @@ Fragment merged = isPartitioned ? stages.partitionByHash(partials, keys, stages.
     }
 
     private static boolean retainsAllRows(Aggregation call) {
-return call.isPercentile() && !call.distinct() && call.arguments().size() == 1 && call.filter().equals(Constant.TRUE);
-}
+        return call.isPercentile()
+                && !call.distinct()
+                && call.arguments().size() == 1
+                && call.filter().equals(Constant.TRUE);
+    }
 
-private static void addOperands(Aggregation call, List<Scalar> operands) {
+    private static void addOperands(Aggregation call, List<Scalar> operands) {
         operands.addAll(call.arguments());
         if (!call.filter().equals(Constant.TRUE)) {
             operands.add(call.filter());

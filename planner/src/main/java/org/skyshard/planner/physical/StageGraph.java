@@ -1,6 +1,5 @@
 package org.skyshard.planner.physical;
 
-import org.skyshard.planner.PlanningContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.plan.ChunkRouting;
@@ -12,6 +11,7 @@ import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.UnionAll;
 import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.PlanningContext;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.scalar.Column;
 
@@ -21,13 +21,12 @@ import org.skyshard.planner.scalar.Column;
  */
 final class StageGraph {
     /** Every producing thread buffers rows for each partition. */
-private static final int MAXIMUM_PARTITIONS = 16_384;
+    private static final int MAXIMUM_PARTITIONS = 16_384;
 
-private static final int MAXIMUM_PARTITIONS_PER_CORE = 16;
+    private static final int MAXIMUM_PARTITIONS_PER_CORE = 16;
 
-/** To occupy more cores, partitions shrink to this fraction of their target size. */
-private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 16;
-
+    /** To occupy more cores, partitions shrink to this fraction of their target size. */
+    private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 16;
 
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();
@@ -47,9 +46,11 @@ private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 16;
 
     int getWorkerCount() {
         return Math.max(1, context.getWorkerCount());
-}
+    }
 
-int getCoreCount() { return Math.max(1, context.getCoreCount()); }
+    int getCoreCount() {
+        return Math.max(1, context.getCoreCount());
+    }
 
     /** Completes the plan with the fragment as its last stage. */
     QueryPlan.Builder finish(Fragment result) {
@@ -115,11 +116,12 @@ int getCoreCount() { return Math.max(1, context.getCoreCount()); }
     }
 
     /** Returns the same number of partitions for each core, or fewer than one for each if they would be too small. */
-int choosePartitionCount(double bytes) {
-int coreCount = getCoreCount();
-double fullCount = bytes / Math.max(1, options.partitionBytes());
-double count = Math.min(Math.ceil(fullCount / coreCount) * coreCount, Math.ceil(fullCount / MINIMUM_PARTITION_FRACTION));
-return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, MAXIMUM_PARTITIONS_PER_CORE * coreCount));
+    int choosePartitionCount(double bytes) {
+        int coreCount = getCoreCount();
+        double fullCount = bytes / Math.max(1, options.partitionBytes());
+        double count = Math.min(
+                Math.ceil(fullCount / coreCount) * coreCount, Math.ceil(fullCount / MINIMUM_PARTITION_FRACTION));
+        return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, MAXIMUM_PARTITIONS_PER_CORE * coreCount));
     }
 
     private Fragment partition(List<Fragment> branches, StageOutput output, List<Column> hashKeys) {

@@ -1,6 +1,5 @@
 package org.skyshard.planner.physical;
 
-import org.skyshard.planner.PlanningContext;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Values;
 import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.PlanningContext;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.RankLimit;
