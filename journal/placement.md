@@ -28,6 +28,8 @@ replicas and ten workers per host, the largest load relative to the mean is:
 | 1,000 | 1.009 | 1.008 | 1.056, 1.073 | 3,340 | 1.8 s |
 
 ## Changing a placement
+[repair.md](repair.md) describes how moves are prioritized, committed and cancelled.
+
 Replacing a lost worker by the least loaded one for each unit would add a copyset per unit. Replacing it by one worker per
 copyset would add none, but load ten workers by 10% each. Units of one copyset therefore go to the same worker until it is
 3% above the mean. `PlacementTest` checks at 300 workers that only the lost or added worker's share moves, and that a loss

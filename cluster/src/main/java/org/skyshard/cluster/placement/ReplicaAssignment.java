@@ -1,6 +1,8 @@
 package org.skyshard.cluster.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
 
 /**
@@ -100,6 +103,8 @@ final class ReplicaAssignment {
         workers.forEach(_ -> copysetsByWorker.add(new ArrayList<>()));
         List<Integer> permutation =
                 new ArrayList<>(IntStream.range(0, workers.size()).boxed().toList());
+        BitSet[] peersByWorker =
+                Stream.generate(BitSet::new).limit(workers.size()).toArray(BitSet[]::new);
         Random random = new Random(workers.size());
         int permutationCount = replicaCount == 1 ? 1 : Math.ceilDiv(SCATTER_WIDTH, replicaCount - 1);
         for (int round = 0; round < permutationCount; round++) {
@@ -107,9 +112,10 @@ final class ReplicaAssignment {
             boolean[] grouped = new boolean[workers.size()];
             for (int start = 0; start < permutation.size(); start++) {
                 if (!grouped[permutation.get(start)]) {
-                    Copyset copyset = new Copyset(takeCopyset(permutation, start, grouped));
+                    Copyset copyset = new Copyset(takeCopyset(permutation, start, grouped, peersByWorker));
                     for (int member : copyset.members) {
                         copysetsByWorker.get(member).add(copyset);
+                        Arrays.stream(copyset.members).forEach(peersByWorker[member]::set);
                     }
                 }
             }
@@ -117,15 +123,24 @@ final class ReplicaAssignment {
         return copysetsByWorker;
     }
 
-    /** Takes ungrouped workers from {@code start} on; a second cycle completes the last groups with grouped ones. */
-    private int[] takeCopyset(List<Integer> permutation, int start, boolean[] grouped) {
+    /**
+     * Takes ungrouped workers from {@code start} on. The first cycle skips those that already share a copyset with a
+     * member, since such a peer would be the source of twice its share of a repair. A third cycle completes the last
+     * groups with grouped workers.
+     */
+    private int[] takeCopyset(List<Integer> permutation, int start, boolean[] grouped, BitSet[] peersByWorker) {
         int[] members = new int[replicaCount];
         Set<Integer> usedDomains = new HashSet<>();
+        BitSet peers = new BitSet();
         for (int step = 0; usedDomains.size() < replicaCount; step++) {
             int worker = permutation.get((start + step) % permutation.size());
-            if ((!grouped[worker] || step >= permutation.size()) && usedDomains.add(domains[worker])) {
+            int cycle = step / permutation.size();
+            if ((cycle > 0 || !peers.get(worker))
+                    && (cycle > 1 || !grouped[worker])
+                    && usedDomains.add(domains[worker])) {
                 members[usedDomains.size() - 1] = worker;
                 grouped[worker] = true;
+                peers.or(peersByWorker[worker]);
             }
         }
         return members;

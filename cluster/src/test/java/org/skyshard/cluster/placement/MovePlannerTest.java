@@ -165,7 +165,7 @@ class MovePlannerTest {
                 .streamMovingUnits()
                 .forEach(unit ->
                         index.listHolders(unit).forEach(id -> sourceBytes.merge(id, productionBytes[unit], Long::sum)));
-        assertThat(computeLargestShare(sourceBytes)).isLessThan(0.11);
+        assertThat(computeLargestShare(sourceBytes)).isLessThan(0.06);
         assertThat(sumIncomingBytes(production.moves, productionBytes).keySet())
                 .doesNotContainAnyElementsOf(sourceBytes.keySet());
     }
