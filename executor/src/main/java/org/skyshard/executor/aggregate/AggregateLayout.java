@@ -19,6 +19,7 @@ final class AggregateLayout {
     private final List<StateDefinition> states = new ArrayList<>();
     private final int[] stateIndexes;
     private final int scatterPassCount;
+    private final boolean fusible;
 
     AggregateLayout(PlanNode node) {
         aggregate = node.getAggregate();
@@ -32,6 +33,7 @@ final class AggregateLayout {
                 states.add(definitions.get(call));
             }
         }
+        fusible = FusedAggregator.isSupported(states);
         scatterPassCount = states.stream()
                 .mapToInt(StateDefinition::estimateScatterPassCount)
                 .sum();
@@ -62,6 +64,10 @@ final class AggregateLayout {
 
     List<StateDefinition> getStates() {
         return states;
+    }
+
+    boolean isFusible() {
+        return fusible;
     }
 
     /** Returns false if the calls only count rows, and so gain nothing from runs. */

@@ -3,7 +3,9 @@ package org.skyshard.executor.aggregate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -14,16 +16,27 @@ import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.spill.RowCopier;
 
 /** A hash table of groups with their accumulators, in memory. */
 final class GroupStates {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
+
+    /** Fewer rows do not repay choosing scales and moving each group from the fused buffer. */
+    private static final int MINIMUM_FUSED_ROW_COUNT = 2048;
+
+    private static final int MINIMUM_FUSED_ROWS_PER_GROUP = 4;
+    /** With more irregular rows than one in this many, the accumulators are faster. */
+    private static final int MINIMUM_ROWS_PER_IRREGULAR_ROW = 24;
+    /** From this fraction of selected rows on, encoding all rows costs less than gathering. */
+    private static final double MINIMUM_DENSE_FRACTION = Double.parseDouble(System.getProperty("df", "0.4"));
 
     private final AggregateLayout layout;
     private final CachedGroupTable table;
     private final Accumulator[] accumulators;
     private final CountAccumulator sharedCounts = new CountAccumulator();
     private final GroupAssigner assigner;
+    private @Nullable FusedAggregator fused;
     private int capacity = 1;
     private long rowCount;
 
@@ -52,7 +65,9 @@ final class GroupStates {
     }
 
     long getRetainedBytes() {
-        long bytes = table.getRetainedBytes() + sharedCounts.getRetainedBytes();
+        long bytes = table.getRetainedBytes()
+                + sharedCounts.getRetainedBytes()
+                + (fused == null ? 0 : fused.getRetainedBytes());
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.getRetainedBytes();
         }
@@ -60,8 +75,12 @@ final class GroupStates {
     }
 
     void addRows(RowBatch batch) {
+        FusedAggregator aggregator = chooseFusedAggregator();
         rowCount += batch.getSelection().getCount();
         try (ArrayLease lease = new ArrayLease()) {
+            if (aggregator != null && addFusedRows(aggregator, batch, lease)) {
+                return;
+            }
             GroupAssigner.Assignment assignment = assigner.assignGroups(batch, lease);
             reserveGroups();
             if (accumulators.length > 0) {
@@ -98,6 +117,7 @@ final class GroupStates {
 
     /** Passes the keys and serialized states to the consumer, in batches of bounded size. */
     void writeStates(Consumer<Batch> consumer) {
+        drainFusedGroups();
         for (int first = 0; first < getGroupCount(); ) {
             StateWriter[] writers = new StateWriter[accumulators.length];
             Arrays.setAll(writers, _ -> new StateWriter());
@@ -118,6 +138,7 @@ final class GroupStates {
 
     /** Passes the keys and results downstream, until it is satisfied. */
     void emitResults(Operator downstream, ExecutionContext context) {
+        drainFusedGroups();
         for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += Batch.TARGET_ROW_COUNT) {
             context.checkCancelled();
             int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));
@@ -135,6 +156,53 @@ final class GroupStates {
         }
     }
 
+    /** Returns null if the rows so far suggest that the accumulators are faster by themselves. */
+    private @Nullable FusedAggregator chooseFusedAggregator() {
+        if (!layout.isFusible()
+                || assigner.expectsRuns()
+                || rowCount < MINIMUM_FUSED_ROW_COUNT + (long) MINIMUM_FUSED_ROWS_PER_GROUP * table.getGroupCount()) {
+            return null;
+        }
+        if (fused == null) {
+            fused = new FusedAggregator(layout.getStates(), accumulators);
+            fused.resize(capacity);
+        }
+        return fused.getIrregularRowCount() * MINIMUM_ROWS_PER_IRREGULAR_ROW > rowCount ? null : fused;
+    }
+
+    private boolean addFusedRows(FusedAggregator aggregator, RowBatch batch, ArrayLease lease) {
+        int[] cellGroups = table.getCellGroups();
+        if (cellGroups == null) {
+            int[] groupIds = assigner.insertRows(batch, layout.getKeyColumns(), lease);
+            reserveGroups();
+            return aggregator.addRows(
+                    batch,
+                    InputRows.createFromSelection(batch.getSelection(), batch.getRowCount()),
+                    FusedAggregator.GroupMapping.createFromIds(groupIds),
+                    lease);
+        }
+        InputRows rows = InputRows.createDenseFrom(MINIMUM_DENSE_FRACTION, batch);
+        List<ColumnVector> keys = RowCopier.viewColumns(batch, layout.getKeyColumns());
+        int[] cells = table.computeCells(keys, rows.isDense() ? null : rows.getRows(), rows.getCount(), lease);
+        UnaryOperator<int[]> groupFinder = positions -> {
+            int[] groups = new int[positions.length];
+            table.insertRows(
+                    keys,
+                    rows.isDense() ? positions : Indexes.gatherElements(rows.getRows(), positions, groups.length),
+                    groups.length,
+                    groups);
+            reserveGroups();
+            return groups;
+        };
+        return aggregator.addRows(batch, rows, new FusedAggregator.GroupMapping(cells, cellGroups, groupFinder), lease);
+    }
+
+    private void drainFusedGroups() {
+        if (fused != null) {
+            fused.drainGroups();
+        }
+    }
+
     private void reserveGroups() {
         if (table.getGroupCount() > capacity) {
             capacity = Math.max(table.getGroupCount(), capacity + capacity / 4);
@@ -142,6 +210,9 @@ final class GroupStates {
                 accumulator.resize(capacity);
             }
             sharedCounts.resize(capacity);
+            if (fused != null) {
+                fused.resize(capacity);
+            }
         }
     }
 

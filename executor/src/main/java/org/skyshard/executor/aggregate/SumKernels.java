@@ -132,7 +132,11 @@ final class SumKernels {
         return ~zeros;
     }
 
-    private static double getOffset(int exponent) {
+    static double getPowerOfTwo(int exponent) {
+        return Double.longBitsToDouble((long) (exponent + Double.MAX_EXPONENT) << 52);
+    }
+
+    static double getOffset(int exponent) {
         return Double.longBitsToDouble((long) (exponent + 52 + Double.MAX_EXPONENT) << 52 | 1L << 51);
     }
 }

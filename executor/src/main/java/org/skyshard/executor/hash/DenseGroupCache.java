@@ -151,6 +151,10 @@ final class DenseGroupCache {
         return storedGroupCount;
     }
 
+    int[] getCellGroups() {
+        return cellGroups;
+    }
+
     long getRetainedBytes() {
         return 4L * cellGroups.length;
     }
