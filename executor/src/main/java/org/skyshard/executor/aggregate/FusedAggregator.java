@@ -6,13 +6,13 @@ import static org.skyshard.executor.aggregate.StateEncoder.WORD_STRIDE;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
 
 /**
  * A row-wise buffer in front of an aggregate's accumulators. A group's words are adjacent, and one {@link ScatterLoop}
@@ -20,6 +20,10 @@ import org.skyshard.executor.operator.RowBatch;
  * group moves to the accumulators before a word can overflow, and at {@link #drainGroups}. For one thread.
  */
 final class FusedAggregator {
+    /** From this fraction of selected rows on, encoding all rows costs less than gathering. */
+    private static final double MINIMUM_DENSE_FRACTION = Double.parseDouble(System.getProperty("df", "0.6"));
+
+    private static final int FULL_ROW_COUNT = StateEncoder.MAXIMUM_ROW_COUNT - BLOCK_LENGTH;
     private static final int COUNTER_BITS = 12;
     private static final int COUNTER_MASK = (1 << COUNTER_BITS) - 1;
     private static final int COUNTERS_PER_WORD = Long.SIZE / COUNTER_BITS;
@@ -30,30 +34,17 @@ final class FusedAggregator {
     private final int[] counterIndexes;
     private final int[] firstWords;
     private final int counterWordCount;
-    private final @Nullable ScatterLoop[] loops = new ScatterLoop[4];
+    private final @Nullable ScatterLoop[] loops = new ScatterLoop[2];
 
     /** The words of a group without rows. */
     private long[] emptyState = {};
 
     private long maximumWords;
-    /** Group g starts at (g + 1) * width. The first words receive the rows whose group is unknown, and are never read. */
+    /** The words of one group after another. */
     private long[] states = {};
 
     private int groupCapacity;
     private long irregularRowCount;
-
-    /**
-     * The group of each position: {@code cellGroups[cells[position]]}, which is negative if unknown, or the cell itself if
-     * there are no {@code cellGroups}.
-     *
-     * @param groupFinder returns the groups of any positions, and calls {@link #resize} if it adds groups
-     */
-    record GroupMapping(int[] cells, int @Nullable [] cellGroups, UnaryOperator<int[]> groupFinder) {
-        static GroupMapping createFromIds(int[] groupIds) {
-            return new GroupMapping(
-                    groupIds, null, positions -> Indexes.gatherElements(groupIds, positions, positions.length));
-        }
-    }
 
     /** The caller may replace the elements of {@code accumulators} while no group is buffered. */
     FusedAggregator(List<StateDefinition> definitions, Accumulator[] accumulators) {
@@ -83,8 +74,8 @@ final class FusedAggregator {
         groupCapacity = newGroupCapacity;
         int width = emptyState.length;
         int previousLength = states.length;
-        if (previousLength < (groupCapacity + 1L) * width) {
-            states = Arrays.copyOf(states, Math.multiplyExact(groupCapacity + 1, width));
+        if (previousLength < (long) groupCapacity * width) {
+            states = Arrays.copyOf(states, Math.multiplyExact(groupCapacity, width));
             for (int base = previousLength; maximumWords != 0 && base < states.length; base += width) {
                 System.arraycopy(emptyState, 0, states, base, width);
             }
@@ -100,8 +91,9 @@ final class FusedAggregator {
         return irregularRowCount;
     }
 
-    /** Returns false, and adds nothing, if some argument cannot be encoded. */
-    boolean addRows(RowBatch batch, InputRows rows, GroupMapping groups, ArrayLease lease) {
+    /** Returns false, and adds nothing, if some argument cannot be encoded. Each selected row has a group ID. */
+    boolean addRows(RowBatch batch, int[] groupIds, ArrayLease lease) {
+        InputRows rows = InputRows.createDenseFrom(MINIMUM_DENSE_FRACTION, batch);
         long[][] validPositions = new long[encoders.length][];
         for (int state = 0; state < encoders.length; state++) {
             StateDefinition definition = definitions.get(state);
@@ -115,11 +107,14 @@ final class FusedAggregator {
                 assignWords();
             }
         }
-        addBlocks(rows, rows.getCount() == batch.getSelection().getCount(), validPositions, groups, lease);
+        Selection selection = batch.getSelection();
+        boolean selectsAll = rows.getCount() == selection.getCount();
+        addBlocks(rows, selectsAll ? null : selection.getRows(), validPositions, groupIds, lease);
+        IntUnaryOperator groupFinder = position -> groupIds[
+                selectsAll ? position : Arrays.binarySearch(selection.getRows(), 0, selection.getCount(), position)];
         for (int state = 0; state < encoders.length; state++) {
             if (encoders[state] instanceof MomentEncoder moments) {
-                irregularRowCount +=
-                        moments.addIrregularRows((MomentAccumulator) accumulators[state], groups.groupFinder());
+                irregularRowCount += moments.addIrregularRows((MomentAccumulator) accumulators[state], groupFinder);
             }
         }
         return true;
@@ -132,24 +127,37 @@ final class FusedAggregator {
         }
     }
 
+    /** {@code positions} lists the selected positions, unless all are. */
     private void addBlocks(
-            InputRows rows, boolean selectsAll, long[][] validPositions, GroupMapping groups, ArrayLease lease) {
+            InputRows rows, int @Nullable [] positions, long[][] validPositions, int[] groupIds, ArrayLease lease) {
         long[] selected = rows.createValidBitmap(lease);
         long[] words = lease.takeLongs((emptyState.length + 1) * WORD_STRIDE);
-        int[] events = lease.takeInts(BLOCK_LENGTH);
-        int[] cellGroups = Objects.requireNonNullElse(groups.cellGroups(), groups.cells());
-        ScatterLoop loop = getLoop(selectsAll, groups.cellGroups() != null);
+        ScatterLoop loop = getLoop(positions == null);
         Prefetch.loadArray(states, rows.getCount());
-        for (int start = 0; start < rows.getCount(); start += BLOCK_LENGTH) {
+        for (int start = 0, first = 0; start < rows.getCount(); start += BLOCK_LENGTH) {
             int length = Math.min(BLOCK_LENGTH, rows.getCount() - start);
             for (int state = 0; state < encoders.length; state++) {
                 encoders[state].encodeBlock(start, length, selected, words, firstWords[state] * WORD_STRIDE);
             }
             encodeCounters(start, length, selected, validPositions, words);
-            int eventCount =
-                    loop.addBlock(selected, start, start + length, groups.cells(), cellGroups, words, states, events);
-            if (eventCount > 0) {
-                handleEvents(events, eventCount, start, groups, words);
+            int end = first;
+            for (int position = start; position < start + length; position += Long.SIZE) {
+                end += Long.bitCount(selected[position >>> 6]);
+            }
+            int counters =
+                    loop.addRows(first, end, groupIds, positions == null ? groupIds : positions, start, words, states);
+            if ((counters & FULL_ROW_COUNT) != 0) {
+                drainFullGroups(groupIds, first, end);
+            }
+            first = end;
+        }
+    }
+
+    /** Also drains the groups that are half full, so that the following blocks need no search. */
+    private void drainFullGroups(int[] groupIds, int start, int end) {
+        for (int i = start; i < end; i++) {
+            if ((states[groupIds[i] * emptyState.length] & COUNTER_MASK) >= FULL_ROW_COUNT / 2) {
+                drainGroup(groupIds[i]);
             }
         }
     }
@@ -177,38 +185,8 @@ final class FusedAggregator {
         }
     }
 
-    /** Drains the groups that are full, and adds the rows whose groups were unknown. */
-    private void handleEvents(int[] positions, int count, int start, GroupMapping groups, long[] words) {
-        int missCount = 0;
-        for (int index = 0; index < count; index++) {
-            int cell = groups.cells()[positions[index]];
-            int group = groups.cellGroups() == null ? cell : groups.cellGroups()[cell];
-            if (group >= 0) {
-                drainGroup(group);
-            } else {
-                positions[missCount++] = positions[index];
-            }
-        }
-        if (missCount == 0) {
-            return;
-        }
-        int[] missedGroups = groups.groupFinder().apply(Arrays.copyOf(positions, missCount));
-        for (int miss = 0; miss < missCount; miss++) {
-            int base = (missedGroups[miss] + 1) * emptyState.length;
-            for (int word = 0; word < emptyState.length; word++) {
-                long value = words[word * WORD_STRIDE + positions[miss] - start];
-                states[base + word] = (maximumWords >>> word & 1) != 0
-                        ? Math.max(states[base + word], value)
-                        : states[base + word] + value;
-            }
-            if ((states[base] & ScatterLoop.FULL_ROW_COUNT) != 0) {
-                drainGroup(missedGroups[miss]);
-            }
-        }
-    }
-
     private void drainGroup(int group) {
-        int base = (group + 1) * emptyState.length;
+        int base = group * emptyState.length;
         if (states[base] == 0) {
             return;
         }
@@ -242,11 +220,11 @@ final class FusedAggregator {
         resize(groupCapacity);
     }
 
-    private ScatterLoop getLoop(boolean selectsAll, boolean mapsCells) {
-        int index = (selectsAll ? 2 : 0) + (mapsCells ? 1 : 0);
+    private ScatterLoop getLoop(boolean selectsAll) {
+        int index = selectsAll ? 1 : 0;
         ScatterLoop loop = loops[index];
         if (loop == null) {
-            loop = new ScatterLoopGenerator(emptyState.length, maximumWords, selectsAll, mapsCells).getLoop();
+            loop = new ScatterLoopGenerator(emptyState.length, maximumWords, selectsAll).getLoop();
             loops[index] = loop;
         }
         return loop;

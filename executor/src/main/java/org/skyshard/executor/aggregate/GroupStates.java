@@ -3,7 +3,6 @@ package org.skyshard.executor.aggregate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
@@ -16,7 +15,6 @@ import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
-import org.skyshard.executor.spill.RowCopier;
 
 /** A hash table of groups with their accumulators, in memory. */
 final class GroupStates {
@@ -28,8 +26,6 @@ final class GroupStates {
     private static final int MINIMUM_FUSED_ROWS_PER_GROUP = 4;
     /** With more irregular rows than one in this many, the accumulators are faster. */
     private static final int MINIMUM_ROWS_PER_IRREGULAR_ROW = 24;
-    /** From this fraction of selected rows on, encoding all rows costs less than gathering. */
-    private static final double MINIMUM_DENSE_FRACTION = Double.parseDouble(System.getProperty("df", "0.4"));
 
     private final AggregateLayout layout;
     private final CachedGroupTable table;
@@ -171,30 +167,9 @@ final class GroupStates {
     }
 
     private boolean addFusedRows(FusedAggregator aggregator, RowBatch batch, ArrayLease lease) {
-        int[] cellGroups = table.getCellGroups();
-        if (cellGroups == null) {
-            int[] groupIds = assigner.insertRows(batch, layout.getKeyColumns(), lease);
-            reserveGroups();
-            return aggregator.addRows(
-                    batch,
-                    InputRows.createFromSelection(batch.getSelection(), batch.getRowCount()),
-                    FusedAggregator.GroupMapping.createFromIds(groupIds),
-                    lease);
-        }
-        InputRows rows = InputRows.createDenseFrom(MINIMUM_DENSE_FRACTION, batch);
-        List<ColumnVector> keys = RowCopier.viewColumns(batch, layout.getKeyColumns());
-        int[] cells = table.computeCells(keys, rows.isDense() ? null : rows.getRows(), rows.getCount(), lease);
-        UnaryOperator<int[]> groupFinder = positions -> {
-            int[] groups = new int[positions.length];
-            table.insertRows(
-                    keys,
-                    rows.isDense() ? positions : Indexes.gatherElements(rows.getRows(), positions, groups.length),
-                    groups.length,
-                    groups);
-            reserveGroups();
-            return groups;
-        };
-        return aggregator.addRows(batch, rows, new FusedAggregator.GroupMapping(cells, cellGroups, groupFinder), lease);
+        int[] groupIds = assigner.insertRows(batch, layout.getKeyColumns(), lease);
+        reserveGroups();
+        return aggregator.addRows(batch, groupIds, lease);
     }
 
     private void drainFusedGroups() {

@@ -5,7 +5,7 @@ import static org.skyshard.executor.aggregate.ExactSums.LIMB_BITS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.IntUnaryOperator;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
@@ -163,16 +163,15 @@ final class MomentEncoder implements StateEncoder {
     }
 
     /** Ends the batch, and returns its number of irregular rows. {@code groupFinder} maps positions to their groups. */
-    int addIrregularRows(MomentAccumulator moments, UnaryOperator<int[]> groupFinder) {
+    int addIrregularRows(MomentAccumulator moments, IntUnaryOperator groupFinder) {
         excessIrregularCount =
                 Math.max(-BLOCK_LENGTH, excessIrregularCount + irregularCount - positionCount / ROWS_PER_IRREGULAR_ROW);
-        if (irregularCount > 0) {
-            int[] groups = groupFinder.apply(Arrays.copyOf(irregularPositions, irregularCount));
-            for (int index = 0; index < irregularCount; index++) {
-                int position = irregularPositions[index];
-                moments.addRow(
-                        groups[index], getValue(values[0], position), getValue(values[values.length - 1], position));
-            }
+        for (int index = 0; index < irregularCount; index++) {
+            int position = irregularPositions[index];
+            moments.addRow(
+                    groupFinder.applyAsInt(position),
+                    getValue(values[0], position),
+                    getValue(values[values.length - 1], position));
         }
         return irregularCount;
     }

@@ -1,7 +1,6 @@
 package org.skyshard.executor.aggregate;
 
 import static java.lang.constant.ConstantDescs.CD_Long;
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 
 import com.google.common.cache.CacheBuilder;
@@ -17,74 +16,72 @@ import org.skyshard.executor.kernel.GeneratedClasses;
  * Generates a {@link ScatterLoop}.
  *
  * @param maximumWords has bit w set if word w is combined by maximum
- * @param selectsAll whether the loop may ignore {@code selected}
- * @param mapsCells if false, the cells are the groups
+ * @param selectsAll whether {@code positions[i]} is i
  */
-record ScatterLoopGenerator(int width, long maximumWords, boolean selectsAll, boolean mapsCells) {
+record ScatterLoopGenerator(int width, long maximumWords, boolean selectsAll) {
     private static final LoadingCache<ScatterLoopGenerator, ScatterLoop> LOOPS = CacheBuilder.newBuilder()
             .maximumSize(1024)
             .build(CacheLoader.from(generator -> GeneratedClasses.implementInterface(
                     MethodHandles.lookup(), ScatterLoop.class, generator::emitMethod)));
 
+    /**
+     * The groups of this many rows are loaded before any of them is updated. A load after a store to a computed address
+     * may wait for that address (journal/fused-aggregation.md).
+     */
+    private static final int UNROLLED_ROW_COUNT = Integer.getInteger("u", 4);
+
     // The slots of the parameters, and then of the local variables.
-    private static final int SELECTED = 1;
-    private static final int START = 2;
-    private static final int END = 3;
-    private static final int CELLS = 4;
-    private static final int CELL_GROUPS = 5;
+    private static final int INDEX = 1;
+    private static final int END = 2;
+    private static final int GROUP_IDS = 3;
+    private static final int POSITIONS = 4;
+    private static final int BLOCK_START = 5;
     private static final int WORDS = 6;
     private static final int STATES = 7;
-    private static final int EVENTS = 8;
-    private static final int EVENT_COUNT = 9;
-    private static final int POSITION = 10;
-    private static final int INDEX = 11;
-    private static final int BASE = 12;
-    private static final int WORD_START = 13;
-    private static final int BITS = 14;
-    private static final int COUNTERS = 16;
+    private static final int COUNTERS = 8;
+    private static final int WORD_OFFSET = 9;
+    private static final int FIRST_BASE = 10;
 
     ScatterLoop getLoop() {
         return LOOPS.getUnchecked(this);
     }
 
     private void emitMethod(CodeBuilder code) {
-        int counter = selectsAll ? POSITION : WORD_START;
-        Label exit = code.newLabel();
-        code.iconst_0().istore(EVENT_COUNT).iload(START).istore(counter);
-        Label loop = code.newBoundLabel();
-        code.iload(counter).iload(END).if_icmpge(exit);
-        if (selectsAll) {
-            emitRow(code);
-        } else {
-            emitBitLoop(code);
-        }
-        code.iinc(counter, selectsAll ? 1 : Long.SIZE).goto_(loop);
-        code.labelBinding(exit).iload(EVENT_COUNT).ireturn();
+        code.iconst_0().istore(COUNTERS);
+        emitLoop(code, UNROLLED_ROW_COUNT);
+        emitLoop(code, 1);
+        code.iload(COUNTERS).ireturn();
     }
 
-    private void emitBitLoop(CodeBuilder code) {
+    private void emitLoop(CodeBuilder code, int rowCount) {
         Label exit = code.newLabel();
-        code.aload(SELECTED).iload(WORD_START).loadConstant(6).iushr().laload().lstore(BITS);
         Label loop = code.newBoundLabel();
-        code.lload(BITS).lconst_0().lcmp().ifeq(exit);
-        code.lload(BITS).invokestatic(CD_Long, "numberOfTrailingZeros", MethodTypeDesc.of(CD_int, CD_long));
-        code.iload(WORD_START).iadd().istore(POSITION);
-        code.lload(BITS).lload(BITS).lconst_1().lsub().land().lstore(BITS);
-        emitRow(code);
-        code.goto_(loop).labelBinding(exit);
+        code.iload(INDEX).iload(END).loadConstant(rowCount - 1).isub().if_icmpge(exit);
+        for (int row = 0; row < rowCount; row++) {
+            code.aload(GROUP_IDS).iload(INDEX).loadConstant(row).iadd().iaload();
+            code.loadConstant(width).imul().istore(FIRST_BASE + row);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            emitRow(code, row);
+        }
+        code.iinc(INDEX, rowCount).goto_(loop).labelBinding(exit);
     }
 
-    private void emitRow(CodeBuilder code) {
-        code.aload(CELLS).iload(POSITION).iaload();
-        if (mapsCells) {
-            code.aload(CELL_GROUPS).swap().iaload();
+    private void emitRow(CodeBuilder code, int row) {
+        code.iload(INDEX).loadConstant(row).iadd();
+        if (!selectsAll) {
+            code.aload(POSITIONS).swap().iaload();
         }
-        code.iconst_1().iadd().loadConstant(width).imul().istore(BASE);
-        code.iload(POSITION).iload(START).isub().istore(INDEX);
+        code.iload(BLOCK_START).isub().istore(WORD_OFFSET);
         for (int word = 0; word < width; word++) {
-            code.aload(STATES).iload(BASE).loadConstant(word).iadd().dup2().laload();
+            code.aload(STATES)
+                    .iload(FIRST_BASE + row)
+                    .loadConstant(word)
+                    .iadd()
+                    .dup2()
+                    .laload();
             code.aload(WORDS)
-                    .iload(INDEX)
+                    .iload(WORD_OFFSET)
                     .loadConstant(word * StateEncoder.WORD_STRIDE)
                     .iadd()
                     .laload();
@@ -94,21 +91,9 @@ record ScatterLoopGenerator(int width, long maximumWords, boolean selectsAll, bo
                 code.ladd();
             }
             if (word == 0) {
-                code.dup2().l2i().istore(COUNTERS);
+                code.dup2().l2i().iload(COUNTERS).ior().istore(COUNTERS);
             }
             code.lastore();
         }
-        Label event = code.newLabel();
-        Label next = code.newLabel();
-        if (mapsCells) {
-            code.iload(BASE).ifeq(event);
-        }
-        code.iload(COUNTERS).loadConstant(ScatterLoop.FULL_ROW_COUNT - 1).iand().ifne(next);
-        code.labelBinding(event)
-                .aload(EVENTS)
-                .iload(EVENT_COUNT)
-                .iload(POSITION)
-                .iastore();
-        code.iinc(EVENT_COUNT, 1).labelBinding(next);
     }
 }

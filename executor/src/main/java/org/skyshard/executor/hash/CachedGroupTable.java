@@ -2,12 +2,10 @@ package org.skyshard.executor.hash;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.Selection;
@@ -87,21 +85,6 @@ public final class CachedGroupTable {
         groupCountAtLastAttempt = count;
 
         cacheBackoff = Integer.SIZE - 2;
-    }
-
-    /** Returns the group of each cell of {@link #computeCells}, or null without a cache. A negative one is unknown. */
-    public int @Nullable [] getCellGroups() {
-        return denseCache == null ? null : denseCache.getCellGroups();
-    }
-
-    /** Returns the cells of the listed rows, or of the first {@code count} rows if there is no list. Requires a cache. */
-    public int[] computeCells(List<ColumnVector> keys, int @Nullable [] rows, int count, ArrayLease lease) {
-        DenseGroupCache cache = Objects.requireNonNull(denseCache, "denseCache");
-        int[] cells =
-                rows == null ? cache.computeCells(keys, count, lease) : cache.computeCells(keys, rows, count, lease);
-        DenseKernels.zeroNegatives(cells, count);
-        Prefetch.loadArray(cache.getCellGroups(), count);
-        return cells;
     }
 
     public int getGroupCount() {

@@ -151,10 +151,6 @@ final class DenseGroupCache {
         return storedGroupCount;
     }
 
-    int[] getCellGroups() {
-        return cellGroups;
-    }
-
     long getRetainedBytes() {
         return 4L * cellGroups.length;
     }
