@@ -70,11 +70,11 @@ final class FixedPointKernels {
     }
 
     /**
-     * Writes the product of two digits, times 2^shift, as the digits at {@code output} and after it. It adds the words at
-     * {@code lowAddend} and {@code highAddend} to them.
+     * Writes the product of two digits, times 2^shift, as the digits at {@code output} and after it. It adds to the first
+ * {@code addendCount} of those two, and overwrites the others.
      */
     static void multiplyAddDigits(
-            long[] words, int left, int right, int shift, int lowAddend, int highAddend, int output, int length) {
+            long[] words, int left, int right, int shift, int addendCount, int output, int length) { long lowMask = addendCount > 0 ? -1 : 0; long highMask = addendCount > 1 ? -1 : 0;
         DoubleVector rounding = DoubleVector.broadcast(DOUBLES, CARRY_OFFSET);
         double factor = 1 << shift;
         for (int i = 0; i < length; i += LANES) {
@@ -86,11 +86,11 @@ final class FixedPointKernels {
                     .add(INTEGER_OFFSET)
                     .reinterpretAsLongs()
                     .sub(INTEGER_OFFSET_BITS)
-                    .add(LongVector.fromArray(LONGS, words, lowAddend + i))
+                    .add(LongVector.fromArray(LONGS, words, output + i).and(lowMask))
                     .intoArray(words, output + i);
             high.reinterpretAsLongs()
                     .sub(CARRY_OFFSET_BITS)
-                    .add(LongVector.fromArray(LONGS, words, highAddend + i))
+                    .add(LongVector.fromArray(LONGS, words, output + WORD_STRIDE + i).and(highMask))
                     .intoArray(words, output + WORD_STRIDE + i);
         }
     }

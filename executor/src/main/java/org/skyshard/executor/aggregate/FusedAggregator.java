@@ -1,4 +1,5 @@
 package org.skyshard.executor.aggregate;
+import static org.skyshard.executor.aggregate.ScatterKernels.QUAD_LENGTH;
 
 import static org.skyshard.executor.aggregate.StateEncoder.BLOCK_LENGTH;
 import static org.skyshard.executor.aggregate.StateEncoder.WORD_STRIDE;
@@ -15,8 +16,8 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 
 /**
- * A row-wise buffer in front of an aggregate's accumulators. A group's words are adjacent, and one {@link ScatterLoop}
- * updates them all. The first words hold 12-bit counters: that of all rows, then those of the states' valid rows. A
+ * A row-wise buffer in front of an aggregate's accumulators. A group's words form quads, which {@link ScatterKernels}
+ * update. The first words hold 12-bit counters: that of all rows, then those of the states' valid rows. A
  * group moves to the accumulators before a word can overflow, and at {@link #drainGroups}. For one thread.
  */
 final class FusedAggregator {
@@ -34,16 +35,16 @@ final class FusedAggregator {
     private final int[] counterIndexes;
     private final int[] firstWords;
     private final int counterWordCount;
-    private final @Nullable ScatterLoop[] loops = new ScatterLoop[2];
+    
 
-    /** The words of a group without rows. */
-    private long[] emptyState = {};
+    /** For each quad, an array over the groups. Those of sums precede those of maxima. */
+private long[][] quadStates = {};
 
-    private long maximumWords;
-    /** The words of one group after another. */
-    private long[] states = {};
+private int sumQuadCount;
+/** The words of the group that is being drained. */
+private long[] groupWords = {};
 
-    private int groupCapacity;
+private int groupCapacity;
     private long irregularRowCount;
 
     /** The caller may replace the elements of {@code accumulators} while no group is buffered. */
@@ -62,7 +63,7 @@ final class FusedAggregator {
     }
 
     static boolean isSupported(List<StateDefinition> definitions) {
-        return !definitions.isEmpty()
+        return ScatterKernels.isSupported() && definitions.stream().anyMatch(state -> !state.countsAllRows())
                 && definitions.stream().allMatch(StateDefinition::isEncodable)
                 && definitions.stream()
                                 .mapToInt(state -> state.getMaximumWordCount() + 1)
@@ -72,21 +73,15 @@ final class FusedAggregator {
 
     void resize(int newGroupCapacity) {
         groupCapacity = newGroupCapacity;
-        int width = emptyState.length;
-        int previousLength = states.length;
-        if (previousLength < (long) groupCapacity * width) {
-            states = Arrays.copyOf(states, Math.multiplyExact(groupCapacity, width));
-            for (int base = previousLength; maximumWords != 0 && base < states.length; base += width) {
-                System.arraycopy(emptyState, 0, states, base, width);
-            }
-        }
-    }
+        for (int quad = 0; quad < quadStates.length; quad++) {
+int previousLength = quadStates[quad].length;
+if (previousLength < QUAD_LENGTH * groupCapacity) {
+quadStates[quad] = Arrays.copyOf(quadStates[quad], QUAD_LENGTH * groupCapacity);
+Arrays.fill(quadStates[quad], previousLength, QUAD_LENGTH * groupCapacity, getEmptyWord(quad)); } } }
 
-    long getRetainedBytes() {
-        return 8L * states.length;
-    }
+long getRetainedBytes() { return 8L * QUAD_LENGTH * quadStates.length * groupCapacity; }
 
-    /** Returns the number of rows so far that a state could not encode. */
+/** Returns the number of rows so far that a state could not encode. */
     long getIrregularRowCount() {
         return irregularRowCount;
     }
@@ -109,7 +104,7 @@ final class FusedAggregator {
         }
         Selection selection = batch.getSelection();
         boolean selectsAll = rows.getCount() == selection.getCount();
-        addBlocks(rows, selectsAll ? null : selection.getRows(), validPositions, groupIds, lease);
+        addBlocks(rows, selectsAll ? Indexes.getIdentity(rows.getCount()) : selection.getRows(), validPositions, groupIds, lease);
         IntUnaryOperator groupFinder = position -> groupIds[
                 selectsAll ? position : Arrays.binarySearch(selection.getRows(), 0, selection.getCount(), position)];
         for (int state = 0; state < encoders.length; state++) {
@@ -127,14 +122,14 @@ final class FusedAggregator {
         }
     }
 
-    /** {@code positions} lists the selected positions, unless all are. */
+    /** {@code positions} lists the selected positions. */
     private void addBlocks(
-            InputRows rows, int @Nullable [] positions, long[][] validPositions, int[] groupIds, ArrayLease lease) {
+            InputRows rows, int[] positions, long[][] validPositions, int[] groupIds, ArrayLease lease) {
         long[] selected = rows.createValidBitmap(lease);
-        long[] words = lease.takeLongs((emptyState.length + 1) * WORD_STRIDE);
-        ScatterLoop loop = getLoop(positions == null);
-        Prefetch.loadArray(states, rows.getCount());
-        for (int start = 0, first = 0; start < rows.getCount(); start += BLOCK_LENGTH) {
+        long[] words = lease.takeLongs(groupWords.length * WORD_STRIDE);
+long[] quads = lease.takeLongs(QUAD_LENGTH * BLOCK_LENGTH);
+for (long[] states : quadStates) { Prefetch.loadArray(states, rows.getCount()); }
+for (int start = 0, first = 0; start < rows.getCount(); start += BLOCK_LENGTH) {
             int length = Math.min(BLOCK_LENGTH, rows.getCount() - start);
             for (int state = 0; state < encoders.length; state++) {
                 encoders[state].encodeBlock(start, length, selected, words, firstWords[state] * WORD_STRIDE);
@@ -144,9 +139,12 @@ final class FusedAggregator {
             for (int position = start; position < start + length; position += Long.SIZE) {
                 end += Long.bitCount(selected[position >>> 6]);
             }
-            int counters =
-                    loop.addRows(first, end, groupIds, positions == null ? groupIds : positions, start, words, states);
-            if ((counters & FULL_ROW_COUNT) != 0) {
+            long counters = 0;
+for (int quad = quadStates.length - 1; quad >= 0; quad--) {
+ScatterKernels.transposeWords(words, quad * QUAD_LENGTH * WORD_STRIDE, length, quads);
+if (quad < sumQuadCount) { counters = ScatterKernels.addQuads(quads, positions, start, groupIds, first, end, quadStates[quad]); }
+else { ScatterKernels.raiseQuads(quads, positions, start, groupIds, first, end, quadStates[quad]); } }
+if ((counters & FULL_ROW_COUNT) != 0) {
                 drainFullGroups(groupIds, first, end);
             }
             first = end;
@@ -156,7 +154,7 @@ final class FusedAggregator {
     /** Also drains the groups that are half full, so that the following blocks need no search. */
     private void drainFullGroups(int[] groupIds, int start, int end) {
         for (int i = start; i < end; i++) {
-            if ((states[groupIds[i] * emptyState.length] & COUNTER_MASK) >= FULL_ROW_COUNT / 2) {
+            if ((quadStates[0][groupIds[i] * QUAD_LENGTH] & COUNTER_MASK) >= FULL_ROW_COUNT / 2) {
                 drainGroup(groupIds[i]);
             }
         }
@@ -186,47 +184,33 @@ final class FusedAggregator {
     }
 
     private void drainGroup(int group) {
-        int base = group * emptyState.length;
-        if (states[base] == 0) {
-            return;
-        }
-        for (int state = 0; state < encoders.length; state++) {
-            long counters = states[base + counterIndexes[state] / COUNTERS_PER_WORD];
+        if (quadStates[0][group * QUAD_LENGTH] == 0) { return; }
+for (int word = 0; word < groupWords.length; word++) { long[] states = quadStates[word / QUAD_LENGTH]; int index = group * QUAD_LENGTH + word % QUAD_LENGTH;
+groupWords[word] = states[index]; states[index] = getEmptyWord(word / QUAD_LENGTH); }
+for (int state = 0; state < encoders.length; state++) {
+            long counters = groupWords[counterIndexes[state] / COUNTERS_PER_WORD];
             int rowCount = (int) (counters >>> getCounterShift(state)) & COUNTER_MASK;
             if (rowCount > 0) {
-                encoders[state].addState(accumulators[state], group, rowCount, states, base + firstWords[state]);
+                encoders[state].addState(accumulators[state], group, rowCount, groupWords, firstWords[state]);
             }
         }
-        System.arraycopy(emptyState, 0, states, base, emptyState.length);
+        
     }
 
     private int getCounterShift(int state) {
         return counterIndexes[state] % COUNTERS_PER_WORD * COUNTER_BITS;
     }
 
-    private void assignWords() {
-        LongArrayList words = new LongArrayList(new long[counterWordCount]);
-        maximumWords = 0;
-        for (int state = 0; state < encoders.length; state++) {
-            firstWords[state] = words.size();
-            for (int word = 0; word < encoders[state].getWordCount(); word++) {
-                maximumWords |= encoders[state].combinesByMaximum() ? 1L << words.size() : 0;
-                words.add(encoders[state].combinesByMaximum() ? Long.MIN_VALUE : 0);
-            }
-        }
-        emptyState = words.toLongArray();
-        Arrays.fill(loops, null);
-        states = new long[0];
-        resize(groupCapacity);
-    }
+    private long getEmptyWord(int quad) { return quad < sumQuadCount ? 0 : Long.MIN_VALUE; }
 
-    private ScatterLoop getLoop(boolean selectsAll) {
-        int index = selectsAll ? 1 : 0;
-        ScatterLoop loop = loops[index];
-        if (loop == null) {
-            loop = new ScatterLoopGenerator(emptyState.length, maximumWords, selectsAll).getLoop();
-            loops[index] = loop;
-        }
-        return loop;
-    }
+private void assignWords() {
+sumQuadCount = assignQuads(counterWordCount, false);
+quadStates = new long[assignQuads(sumQuadCount * QUAD_LENGTH, true)][0];
+groupWords = new long[quadStates.length * QUAD_LENGTH];
+resize(groupCapacity); }
+
+/** Assigns the words from {@code firstWord} on to the sums or to the maxima, and returns the end of their quads. */
+private int assignQuads(int firstWord, boolean maxima) { int word = firstWord;
+for (int state = 0; state < encoders.length; state++) { if (encoders[state].combinesByMaximum() == maxima) { firstWords[state] = word; word += encoders[state].getWordCount(); } }
+return Math.ceilDiv(word, QUAD_LENGTH); }
 }

@@ -121,7 +121,7 @@ final class MomentEncoder implements StateEncoder {
         excessIrregularCount = 0;
     }
 
-    /** Needs the space of one further word, which it overwrites. */
+    
     @Override
     public void encodeBlock(int start, int length, long[] selected, long[] words, int offset) {
         boolean needsClearing = false;
@@ -138,12 +138,9 @@ final class MomentEncoder implements StateEncoder {
         for (int word = 0; needsClearing && word < lastArgument.firstWord() + lastArgument.digitCount(); word++) {
             FixedPointKernels.clearInvalidWords(valid, start, length, words, offset + word * WORD_STRIDE);
         }
-        int zeros = offset + wordCount * WORD_STRIDE;
-        if (neededProducts != 0) {
-            Arrays.fill(words, zeros, zeros + length, 0);
-        }
-        for (int index = values.length; index < terms.size(); index++) {
-            multiplyArguments(terms.get(index), length, words, offset, zeros);
+        
+for (int index = values.length; index < terms.size(); index++) {
+            multiplyArguments(terms.get(index), length, words, offset);
         }
     }
 
@@ -214,7 +211,7 @@ final class MomentEncoder implements StateEncoder {
     }
 
     /** Long multiplication. A square computes the product of two different digits once, and doubles it. */
-    private void multiplyArguments(Term product, int length, long[] words, int offset, int zeros) {
+    private void multiplyArguments(Term product, int length, long[] words, int offset) {
         Term left = terms.get(product.left());
         Term right = terms.get(product.right());
         boolean isSquare = product.left() == product.right();
@@ -228,8 +225,7 @@ final class MomentEncoder implements StateEncoder {
                         offset + (left.firstWord() + leftDigit) * WORD_STRIDE,
                         offset + (right.firstWord() + rightDigit) * WORD_STRIDE,
                         isSquare && leftDigit != rightDigit ? 1 : 0,
-                        digit < writtenCount ? output : zeros,
-                        digit + 1 < writtenCount ? output + WORD_STRIDE : zeros,
+                        writtenCount - digit,
                         output,
                         length);
                 writtenCount = digit + 2;

@@ -10,7 +10,7 @@ import org.skyshard.executor.operator.ArrayLease;
  */
 interface StateEncoder {
     /** The positions whose words fit the first-level cache. */
-    int BLOCK_LENGTH = 512;
+    int BLOCK_LENGTH = 256;
 
     /** Not a power of two, which would map all words of a position to one cache set. */
     int WORD_STRIDE = BLOCK_LENGTH + 24;
