@@ -19,7 +19,6 @@ final class AggregateLayout {
     private final List<StateDefinition> states = new ArrayList<>();
     private final int[] stateIndexes;
     private final int scatterPassCount;
-    private final boolean fusible;
 
     AggregateLayout(PlanNode node) {
         aggregate = node.getAggregate();
@@ -33,7 +32,6 @@ final class AggregateLayout {
                 states.add(definitions.get(call));
             }
         }
-        fusible = FusedAggregator.isSupported(states);
         scatterPassCount = states.stream()
                 .mapToInt(StateDefinition::estimateScatterPassCount)
                 .sum();
@@ -64,10 +62,6 @@ final class AggregateLayout {
 
     List<StateDefinition> getStates() {
         return states;
-    }
-
-    boolean isFusible() {
-        return fusible;
     }
 
     /** Returns false if the calls only count rows, and so gain nothing from runs. */

@@ -87,8 +87,8 @@ final class CountAccumulator implements Accumulator {
         return new LongColumn(gatherCounts(groups, count, new long[count]), null);
     }
 
-    void addCount(int group, int rowCount) {
-        allocateCounts()[group] += rowCount;
+    void incrementCount(int group) {
+        allocateCounts()[group]++;
     }
 
     long getCount(int group) {

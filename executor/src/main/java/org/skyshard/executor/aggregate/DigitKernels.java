@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Vector loops over the digits of {@link WideNumbers}, with one row in each lane. Arrays are padded to whole vectors. */
 final class DigitKernels {
     /** Adding this to an integer of magnitude below 2^51 leaves the integer in the low bits. */
-    static final double INTEGER_OFFSET = 0x1.8p52;
+    private static final double INTEGER_OFFSET = 0x1.8p52;
 
-    static final long INTEGER_OFFSET_BITS = Double.doubleToRawLongBits(INTEGER_OFFSET);
+    private static final long INTEGER_OFFSET_BITS = Double.doubleToRawLongBits(INTEGER_OFFSET);
     private static final double RADIX = Math.scalb(1.0, LIMB_BITS);
-    static final double CARRY_OFFSET = INTEGER_OFFSET * RADIX;
-    static final long CARRY_OFFSET_BITS = Double.doubleToRawLongBits(CARRY_OFFSET);
+    private static final double CARRY_OFFSET = INTEGER_OFFSET * RADIX;
+    private static final long CARRY_OFFSET_BITS = Double.doubleToRawLongBits(CARRY_OFFSET);
     /** Far above the relative error of a correction that is large enough to decide a rounding. */
     private static final double CORRECTION_TOLERANCE = 0x1p-36;
 
@@ -105,7 +105,7 @@ final class DigitKernels {
         }
     }
 
-    static DoubleVector loadDigits(long[] digits, int index) {
+    private static DoubleVector loadDigits(long[] digits, int index) {
         return LongVector.fromArray(LONGS, digits, index)
                 .add(INTEGER_OFFSET_BITS)
                 .reinterpretAsDoubles()

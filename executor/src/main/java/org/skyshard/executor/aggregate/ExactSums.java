@@ -179,8 +179,7 @@ final class ExactSums {
         usedHeadroom = 0;
     }
 
-    /** Adds {@code value * 2^exponent}. The magnitude of the value is at most 2^62. */
-    void addInteger(int group, long value, int exponent) {
+    private void addInteger(int group, long value, int exponent) {
         int limbIndex = getLimbIndex(exponent);
         int shift = Math.floorMod(exponent - origin, LIMB_BITS);
         addDigit(limbIndex, group, value << shift & LIMB_MASK);

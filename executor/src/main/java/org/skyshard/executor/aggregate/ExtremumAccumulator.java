@@ -23,25 +23,13 @@ final class ExtremumAccumulator implements Accumulator {
 
     ExtremumAccumulator(DataType type, List<AggregateCall> calls) {
         this.type = type;
-        inversions = findInversions(calls);
-        maxima = new long[inversions.length][0];
-    }
-
-    static long[] findInversions(List<AggregateCall> calls) {
         long first = getInversion(calls.getFirst());
         boolean needsBoth = false;
         for (AggregateCall call : calls) {
             needsBoth |= getInversion(call) != first;
         }
-        return needsBoth ? new long[] {first, ~first} : new long[] {first};
-    }
-
-    /** Adds one key for each inversion, from {@code keys[offset]} on. They are already inverted. */
-    void addKeys(int group, long[] keys, int offset) {
-        counts.addCount(group, 1);
-        for (int index = 0; index < maxima.length; index++) {
-            maxima[index][group] = Math.max(maxima[index][group], keys[offset + index]);
-        }
+        inversions = needsBoth ? new long[] {first, ~first} : new long[] {first};
+        maxima = needsBoth ? new long[][] {{}, {}} : new long[][] {{}};
     }
 
     @Override
@@ -135,7 +123,7 @@ final class ExtremumAccumulator implements Accumulator {
         int[] groups = grouping.getRunGroups();
         for (int run = 0; run < grouping.getRunCount(); run++) {
             if (runMinima[run] <= runMaxima[run]) {
-                counts.addCount(groups[run], 1);
+                counts.incrementCount(groups[run]);
                 for (int index = 0; index < maxima.length; index++) {
                     long key = OrderedKeys.encodeDouble(inversions[index] == 0 ? runMaxima[run] : runMinima[run])
                             ^ inversions[index];

@@ -63,10 +63,6 @@ final class GroupAssigner {
         return new Assignment(rows, Grouping.createFromIds(ids, count));
     }
 
-    boolean expectsRuns() {
-        return expectsRuns || layout.getKeyCount() == 0;
-    }
-
     /** Returns the group of each selected row, in an array of the lease. */
     int[] insertRows(RowBatch batch, List<Integer> keyColumns, ArrayLease lease) {
         int[] groupIds = lease.takeInts(batch.getSelection().getCount());

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -20,19 +19,11 @@ import org.skyshard.executor.operator.Selection;
 final class GroupStates {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
 
-    /** Fewer rows do not repay choosing scales and moving each group from the fused buffer. */
-    private static final int MINIMUM_FUSED_ROW_COUNT = 2048;
-
-    private static final int MINIMUM_FUSED_ROWS_PER_GROUP = 4;
-    /** With more irregular rows than one in this many, the accumulators are faster. */
-    private static final int MINIMUM_ROWS_PER_IRREGULAR_ROW = 24;
-
     private final AggregateLayout layout;
     private final CachedGroupTable table;
     private final Accumulator[] accumulators;
     private final CountAccumulator sharedCounts = new CountAccumulator();
     private final GroupAssigner assigner;
-    private @Nullable FusedAggregator fused;
     private int capacity = 1;
     private long rowCount;
 
@@ -61,9 +52,7 @@ final class GroupStates {
     }
 
     long getRetainedBytes() {
-        long bytes = table.getRetainedBytes()
-                + sharedCounts.getRetainedBytes()
-                + (fused == null ? 0 : fused.getRetainedBytes());
+        long bytes = table.getRetainedBytes() + sharedCounts.getRetainedBytes();
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.getRetainedBytes();
         }
@@ -71,12 +60,8 @@ final class GroupStates {
     }
 
     void addRows(RowBatch batch) {
-        FusedAggregator aggregator = chooseFusedAggregator();
         rowCount += batch.getSelection().getCount();
         try (ArrayLease lease = new ArrayLease()) {
-            if (aggregator != null && addFusedRows(aggregator, batch, lease)) {
-                return;
-            }
             GroupAssigner.Assignment assignment = assigner.assignGroups(batch, lease);
             reserveGroups();
             if (accumulators.length > 0) {
@@ -113,7 +98,6 @@ final class GroupStates {
 
     /** Passes the keys and serialized states to the consumer, in batches of bounded size. */
     void writeStates(Consumer<Batch> consumer) {
-        drainFusedGroups();
         for (int first = 0; first < getGroupCount(); ) {
             StateWriter[] writers = new StateWriter[accumulators.length];
             Arrays.setAll(writers, _ -> new StateWriter());
@@ -134,7 +118,6 @@ final class GroupStates {
 
     /** Passes the keys and results downstream, until it is satisfied. */
     void emitResults(Operator downstream, ExecutionContext context) {
-        drainFusedGroups();
         for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += Batch.TARGET_ROW_COUNT) {
             context.checkCancelled();
             int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));
@@ -152,32 +135,6 @@ final class GroupStates {
         }
     }
 
-    /** Returns null if the rows so far suggest that the accumulators are faster by themselves. */
-    private @Nullable FusedAggregator chooseFusedAggregator() {
-        if (!layout.isFusible()
-                || assigner.expectsRuns()
-                || rowCount < MINIMUM_FUSED_ROW_COUNT + (long) MINIMUM_FUSED_ROWS_PER_GROUP * table.getGroupCount()) {
-            return null;
-        }
-        if (fused == null) {
-            fused = new FusedAggregator(layout.getStates(), accumulators);
-            fused.resize(capacity);
-        }
-        return fused.getIrregularRowCount() * MINIMUM_ROWS_PER_IRREGULAR_ROW > rowCount ? null : fused;
-    }
-
-    private boolean addFusedRows(FusedAggregator aggregator, RowBatch batch, ArrayLease lease) {
-        int[] groupIds = assigner.insertRows(batch, layout.getKeyColumns(), lease);
-        reserveGroups();
-        return aggregator.addRows(batch, groupIds, lease);
-    }
-
-    private void drainFusedGroups() {
-        if (fused != null) {
-            fused.drainGroups();
-        }
-    }
-
     private void reserveGroups() {
         if (table.getGroupCount() > capacity) {
             capacity = Math.max(table.getGroupCount(), capacity + capacity / 4);
@@ -185,9 +142,6 @@ final class GroupStates {
                 accumulator.resize(capacity);
             }
             sharedCounts.resize(capacity);
-            if (fused != null) {
-                fused.resize(capacity);
-            }
         }
     }
 

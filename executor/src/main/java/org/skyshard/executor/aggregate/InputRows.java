@@ -49,13 +49,8 @@ final class InputRows {
 
     /** Returns the selected rows or, if most are selected, all rows with the others invalid. */
     static InputRows createForRuns(RowBatch batch) {
-        return createDenseFrom(MINIMUM_DENSE_FRACTION, batch);
-    }
-
-    /** Returns all rows if at least {@code fraction} of them are selected, and otherwise the selected ones. */
-    static InputRows createDenseFrom(double fraction, RowBatch batch) {
         Selection selection = batch.getSelection();
-        return selection.getCount() >= fraction * batch.getRowCount()
+        return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
                 ? new InputRows(selection, null, batch.getRowCount(), batch.getRowCount())
                 : createFromSelection(selection, batch.getRowCount());
     }

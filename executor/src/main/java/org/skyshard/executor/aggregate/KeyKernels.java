@@ -37,23 +37,9 @@ final class KeyKernels {
 
     /** Writes {@code key ^ inversion} at the positions in {@code valid}, and {@code replacement} at the others. */
     static void maskKeys(long[] keys, int count, long[] valid, long inversion, long replacement, long[] output) {
-        maskKeys(keys, 0, count, valid, inversion, replacement, output, 0);
-    }
-
-    /** As the other overload, from position {@code start}, a multiple of 64, to {@code output[offset]}. */
-    static void maskKeys(
-            long[] keys,
-            int start,
-            int count,
-            long[] valid,
-            long inversion,
-            long replacement,
-            long[] output,
-            int offset) {
         for (int i = 0; i < count; i += LANES) {
-            LongVector vector = LongVector.fromArray(LONGS, keys, start + i).lanewise(VectorOperators.XOR, inversion);
-            LaneMasks.replaceLanes(vector, valid[start + i >>> 6] >>> i, replacement)
-                    .intoArray(output, offset + i);
+            LongVector vector = LongVector.fromArray(LONGS, keys, i).lanewise(VectorOperators.XOR, inversion);
+            LaneMasks.replaceLanes(vector, valid[i >>> 6] >>> i, replacement).intoArray(output, i);
         }
     }
 

@@ -126,25 +126,6 @@ final class MomentAccumulator implements Accumulator {
         return bytes;
     }
 
-    /** The scalar path, for any values. With one argument, both values are that argument. */
-    void addRow(int group, double first, double second) {
-        if (Double.isNaN(first) || Double.isNaN(second)) {
-            return;
-        }
-        counts.addCount(group, 1);
-        for (int argument = 0; argument < argumentCount; argument++) {
-            double value = argument == 0 ? first : second;
-            sums[argument].addProduct(group, value, 1);
-            flagInfinity(argument, group, value);
-        }
-        for (int product = 0; neededProducts >> product != 0; product++) {
-            if ((neededProducts >> product & 1) != 0) {
-                sums[argumentCount + product].addProduct(
-                        group, product < 2 ? first : second, product < 1 ? first : second);
-            }
-        }
-    }
-
     CountAccumulator getCounts() {
         return counts;
     }
@@ -184,13 +165,12 @@ final class MomentAccumulator implements Accumulator {
     }
 
     private void flagInfinities(int argument, Addends addends, Grouping grouping) {
-        grouping.visitPositions((group, i) -> flagInfinity(argument, group, addends.getValue(i)));
-    }
-
-    private void flagInfinity(int argument, int group, double value) {
-        if (Double.isInfinite(value)) {
-            addFlags(group, (value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY) << INFINITY_FLAG_BITS * argument);
-        }
+        grouping.visitPositions((group, i) -> {
+            if (Double.isInfinite(addends.getValue(i))) {
+                int flag = addends.getValue(i) > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+                addFlags(group, flag << INFINITY_FLAG_BITS * argument);
+            }
+        });
     }
 
     private void addFlags(int group, int flags) {

@@ -94,33 +94,6 @@ final class StateDefinition {
         };
     }
 
-    boolean countsAllRows() {
-        return signature.argumentColumns().isEmpty() && signature.filterColumn() == NO_FILTER;
-    }
-
-    /** Returns true if the state supports {@link #createEncoder}. */
-    boolean isEncodable() {
-        return isAdditive() || signature.kind() == Kind.EXTREMA;
-    }
-
-    /** Returns an upper bound of {@link StateEncoder#getWordCount}. */
-    int getMaximumWordCount() {
-        return switch (signature.kind()) {
-            case MOMENTS -> 2 * signature.argumentColumns().size() + 4 * Integer.bitCount(findNeededProducts());
-            case EXTREMA -> 2;
-            default -> 0;
-        };
-    }
-
-    StateEncoder createEncoder() {
-        return switch (signature.kind()) {
-            case COUNT -> new CountEncoder();
-            case MOMENTS -> new MomentEncoder(signature.argumentColumns().size(), findNeededProducts());
-            case EXTREMA -> new ExtremumEncoder(calls);
-            default -> throw new IllegalStateException("a state of kind " + signature.kind() + " has no encoder");
-        };
-    }
-
     Accumulator createAccumulator(int groupCapacity) {
         if (!isDistinct()) {
             return createAccumulatorIgnoringDistinct(groupCapacity);

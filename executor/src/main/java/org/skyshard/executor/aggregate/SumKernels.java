@@ -132,11 +132,7 @@ final class SumKernels {
         return ~zeros;
     }
 
-    static double getPowerOfTwo(int exponent) {
-        return Double.longBitsToDouble((long) (exponent + Double.MAX_EXPONENT) << 52);
-    }
-
-    static double getOffset(int exponent) {
+    private static double getOffset(int exponent) {
         return Double.longBitsToDouble((long) (exponent + 52 + Double.MAX_EXPONENT) << 52 | 1L << 51);
     }
 }
