@@ -9,6 +9,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.SubsetRowBatch;
@@ -98,7 +99,12 @@ final class ClusteredResultBatch extends ResultBatch {
         int[] sampleRows = groups.rows().isDense()
                 ? positions
                 : Indexes.gatherElements(groups.rows().getRows(), positions, count);
-        ColumnVector keys = Vectors.gather(input.getColumn(column), sampleRows, count);
+        long[] bitmap = Bitmaps.allocate(input.getRowCount());
+        for (int i = 0; i < count; i++) {
+            Bitmaps.set(bitmap, sampleRows[i]);
+        }
+        ColumnVector keys = Vectors.gather(
+                input.getColumn(column, new RowSelection().setBitmap(bitmap, input.getRowCount())), sampleRows, count);
         // Adding zero turns -0.0 into 0.0.
         for (int i = 0; keys instanceof DoubleColumn(double[] values) && i < count; i++) {
             values[i] += 0.0;

@@ -1,7 +1,6 @@
 package org.skyshard.executor.expression;
 
 import org.skyshard.common.DataType;
-import org.skyshard.executor.kernel.BinKernel;
 import org.skyshard.executor.kernel.DoubleKernels;
 import org.skyshard.executor.kernel.IntegerKernels;
 import org.skyshard.executor.kernel.Operation;
@@ -42,14 +41,7 @@ final class Arithmetic {
         if (bins != null) {
             return bins;
         }
-        if (function == Function.FLOOR
-                && left.signature instanceof WithConstant(Function scaling, double constant)
-                && (scaling == Function.MULTIPLY || scaling == Function.DIVIDE)) {
-            Node source = Conversions.removeWidening(left.arguments[0]);
-            BinKernel kernel = new BinKernel(scaling == Function.DIVIDE, constant);
-            return graph.applyOperation(
-                    kernel, kernel.toOperation(), source.type == DataType.REAL ? source : left.arguments[0]);
-        }
+
         if (function == Function.DEGREES || function == Function.RADIANS) {
             double factor = function == Function.DEGREES ? DEGREES_PER_RADIAN : RADIANS_PER_DEGREE;
             return createFloating(Function.MULTIPLY, new Node[] {left, graph.getConstant(DataType.DOUBLE, factor)});

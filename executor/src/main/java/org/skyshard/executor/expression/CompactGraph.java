@@ -10,6 +10,7 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 
@@ -76,7 +77,7 @@ final class CompactGraph {
                 return super.compute(rows, previous);
             }
             markComplete();
-            return buffer.gatherRows(shared, input.sourceSelection.getRows(), input.getRowCount());
+            return buffer.compressRows(shared, input.sourceSelection, source.graph.getRowCount());
         }
     }
 
@@ -156,6 +157,17 @@ final class CompactGraph {
     private Node gatherValues(Node source) {
         Kernel kernel = (arguments, rowCount, output) -> output.gatherRows(
                 source.evaluate(input.sourceSelection), ((IntColumn) arguments[0]).values(), rowCount);
-        return new KernelNode(graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {sourceRows});
+        return new KernelNode(
+                graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {sourceRows}) {
+            @Override
+            ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+                return rows.getCount() < input.getRowCount()
+                        ? super.compute(rows, previous)
+                        : buffer.compressRows(
+                                source.evaluate(input.sourceSelection),
+                                input.sourceSelection,
+                                source.graph.getRowCount());
+            }
+        };
     }
 }

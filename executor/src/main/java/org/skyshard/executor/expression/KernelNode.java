@@ -3,6 +3,7 @@ package org.skyshard.executor.expression;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.Selection;
 
@@ -18,30 +19,38 @@ class KernelNode extends Node {
     private final double kernelDenseFraction;
     private @Nullable VectorAssembler assembler;
     private int compactOnlyCount;
+    private Kernel kernel;
 
     KernelNode(ExpressionGraph graph, Object signature, Operation operation, Node[] arguments) {
         super(graph, signature, operation.type(), arguments, operation.nanosPerRow(), operation.canFail());
         this.operation = operation;
         kernelDenseFraction = getDenseFraction(operation.nanosPerRow(), arguments.length);
+        kernel = operation.kernel();
+    }
+
+    /** The new kernel computes the same values from other nodes. */
+    final void replaceKernel(Kernel newKernel, Node[] newInputs) {
+        kernel = newKernel;
+        inputs = newInputs;
     }
 
     @Override
     ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
-        ColumnVector[] values = new ColumnVector[arguments.length];
+        ColumnVector[] values = new ColumnVector[inputs.length];
         boolean argumentsComplete = true;
-        for (int index = 0; index < arguments.length; index++) {
-            values[index] = arguments[index].evaluate(rows);
-            argumentsComplete &= arguments[index].isComplete();
+        for (int index = 0; index < inputs.length; index++) {
+            values[index] = inputs[index].evaluate(rows);
+            argumentsComplete &= inputs[index].isComplete();
         }
         int rowCount = graph.getRowCount();
         if (rows.getCount() == rowCount) {
-            return operation.kernel().apply(values, rowCount, buffer);
+            return kernel.apply(values, rowCount, buffer);
         }
         if (compactOnlyCount > 0) {
             compactOnlyCount--;
         } else if (rows.getCount() >= kernelDenseFraction * rowCount) {
             try {
-                ColumnVector result = operation.kernel().apply(values, rowCount, buffer);
+                ColumnVector result = kernel.apply(values, rowCount, buffer);
                 if (argumentsComplete) {
                     markComplete();
                 }
@@ -61,12 +70,12 @@ class KernelNode extends Node {
                 ? rows
                 : graph.scratchRows.setDifference(rows, getDefinedRows().getBitmap(), rowCount);
         int count = missing.getCount();
-        for (int index = 0; index < arguments.length; index++) {
-            if (!(arguments[index] instanceof ConstantNode)) {
+        for (int index = 0; index < inputs.length; index++) {
+            if (!(inputs[index] instanceof ConstantNode)) {
                 values[index] = graph.getScratchBuffer(index + 1).gatherRows(values[index], missing.getRows(), count);
             }
         }
-        ColumnVector compact = operation.kernel().apply(values, count, graph.getScratchBuffer(0));
+        ColumnVector compact = kernel.apply(values, count, graph.getScratchBuffer(0));
         if (assembler == null) {
             assembler = new VectorAssembler(type, buffer, 1);
         }

@@ -38,6 +38,9 @@ public abstract class Node {
 
     /** The fraction of rows from which computing all rows of the whole expression is cheaper than compacting. */
     private final double denseFraction;
+    /** The nodes that {@link #compute} evaluates: the arguments, unless {@link ArithmeticFusion} has absorbed some. */
+    Node[] inputs;
+
     /** The number of references from live nodes and views; see {@link ReleaseSchedule}. */
     int referenceCount;
 
@@ -57,6 +60,7 @@ public abstract class Node {
         this.signature = signature;
         this.type = type;
         this.arguments = arguments;
+        inputs = arguments;
         buffer = new VectorBuffer(graph.pool);
         boolean anyCanFail = canFail;
         double totalNanos = nanos;
@@ -187,7 +191,7 @@ public abstract class Node {
     }
 
     private void releasePrivateArguments() {
-        for (Node argument : arguments) {
+        for (Node argument : inputs) {
             if (argument.referenceCount == 1) {
                 argument.release();
             }

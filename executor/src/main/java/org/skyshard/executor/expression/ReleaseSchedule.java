@@ -2,7 +2,10 @@ package org.skyshard.executor.expression;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.skyshard.common.DataType;
 
 /**
@@ -14,12 +17,26 @@ public final class ReleaseSchedule {
     /** Long strings shrink the batches of all queries, so they count at most as this many vectors. */
     private static final int MAXIMUM_TEXT_VECTOR_COUNT = 3000;
 
+    /** The bytes for each row that a view is assumed to need if it computes any string. */
+    private static final int MINIMUM_TEXT_BYTES = 256;
+
+    /** Arithmetic is fused after this many rows, so that a small query never waits for a generated class. */
+    private static final int FUSION_ROW_COUNT = 1 << 16;
+
     private final Node[][] nodesByLastView;
-    private final int vectorCount;
+    private final List<RowView> views;
+    private final List<Node> liveNodes = new ArrayList<>();
+    private int vectorCount;
+    private long rowsUntilFusion = FUSION_ROW_COUNT;
 
     /** The views are all those of their graphs, with a parent table's before its children's. */
     public ReleaseSchedule(List<RowView> views) {
+        this.views = views;
         nodesByLastView = new Node[views.size()][];
+        scheduleNodes();
+    }
+
+    private void scheduleNodes() {
         ArrayDeque<Node> pending = new ArrayDeque<>();
         int retainedCount = 0;
         int largestViewCount = 0;
@@ -35,16 +52,21 @@ public final class ReleaseSchedule {
             int releasedCount = 0;
             long textBytes = 0;
             for (Node node = pending.poll(); node != null; node = pending.poll()) {
+                liveNodes.add(node);
                 if (node.graph == view.getGraph() && !(node instanceof InputNode)) {
                     lastUsed.add(node);
                 }
-                textBytes += node instanceof KernelNode ? node.literalLength : 0;
+                if (node instanceof KernelNode
+                        && node.type == DataType.VARCHAR
+                        && !(node.signature instanceof LookupColumn)) {
+                    textBytes = Math.max(textBytes + node.literalLength, MINIMUM_TEXT_BYTES);
+                }
                 if (node.type != DataType.BOOLEAN) {
                     boolean isRetained = node.arguments.length == 0 || node.graph != view.getGraph();
                     retainedCount += isRetained ? 1 : 0;
                     releasedCount += isRetained ? 0 : 1;
                 }
-                for (Node argument : node.arguments) {
+                for (Node argument : node.inputs) {
                     if (argument.graph != node.graph) {
                         addRoot(argument, pending);
                     } else if (argument.referenceCount++ == 0) {
@@ -70,6 +92,31 @@ public final class ReleaseSchedule {
         for (Node node : nodesByLastView[viewIndex]) {
             node.release();
         }
+        if (viewIndex == views.size() - 1 && rowsUntilFusion > 0) {
+            rowsUntilFusion -= views.getLast().getRowCount();
+            if (rowsUntilFusion <= 0) {
+                fuseArithmetic();
+            }
+        }
+    }
+
+    /** Fuses from the roots down, so that no loop is generated for an absorbed node. */
+    private void fuseArithmetic() {
+        ArrayDeque<Node> pending = new ArrayDeque<>();
+        for (RowView view : views) {
+            Collections.addAll(pending, view.conjuncts);
+            Collections.addAll(pending, view.columns);
+        }
+        Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Node node = pending.poll(); node != null; node = pending.poll()) {
+            if (visited.add(node)) {
+                ArithmeticFusion.fuseArguments(node);
+                Collections.addAll(pending, node.inputs);
+            }
+        }
+        liveNodes.forEach(node -> node.referenceCount = 0);
+        liveNodes.clear();
+        scheduleNodes();
     }
 
     /** A root counts twice, so that it is never taken for a private argument. */

@@ -4,6 +4,7 @@ import static org.skyshard.executor.kernel.Operation.CALL_NANOS;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
+import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import jdk.incubator.vector.DoubleVector;
@@ -12,14 +13,21 @@ import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.executor.kernel.ArithmeticProgram.Apply;
+import org.skyshard.executor.kernel.ArithmeticProgram.Load;
+import org.skyshard.executor.kernel.ArithmeticProgram.Parameter;
+import org.skyshard.executor.kernel.ArithmeticProgram.Step;
 import org.skyshard.plan.Function;
 
 /**
  * Functions of DOUBLE values. NaN is NULL, so IEEE arithmetic propagates NULL and reports domain errors by itself.
- * Each cheap function has a loop of its own, which the JIT compiler vectorizes.
+ * The cheap functions are defined in {@link ArithmeticProgram}.
  */
 public final class DoubleKernels {
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
+    private static final Step FIRST_ARGUMENT = new Load(0, false);
+    private static final Step CONSTANT = new Parameter(0);
 
     private DoubleKernels() {}
 
@@ -36,61 +44,15 @@ public final class DoubleKernels {
     /** Returns a function of one or two DOUBLE arguments. */
     public static Operation create(Function function) {
         return switch (function) {
-            case ADD ->
-                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = left[row] + right[row];
-                    }
-                });
-            case SUBTRACT ->
-                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = left[row] - right[row];
-                    }
-                });
-            case MULTIPLY ->
-                createBinary(SIMD_NANOS, (left, right, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = left[row] * right[row];
-                    }
-                });
-            case DIVIDE -> createBinary(2 * SIMD_NANOS, DoubleKernels::divide);
-            case NEGATE ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = -values[row];
-                    }
-                });
-            case ABS ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = Math.abs(values[row]);
-                    }
-                });
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE -> createGenerated(function, FIRST_ARGUMENT, new Load(1, false));
+            case NEGATE, ABS, FLOOR, CEILING, SQRT -> createGenerated(function, FIRST_ARGUMENT, FIRST_ARGUMENT);
             case SIGN ->
                 createUnary(SIMD_NANOS, (values, rowCount, results) -> {
                     for (int row = 0; row < rowCount; row++) {
                         results[row] = Math.signum(values[row]) + 0.0;
                     }
                 });
-            case FLOOR ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = Math.floor(values[row]);
-                    }
-                });
-            case CEILING ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = Math.ceil(values[row]);
-                    }
-                });
-            case SQRT ->
-                createUnary(4 * SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = Math.sqrt(values[row]);
-                    }
-                });
+
             case LN -> createUnary(SCALAR_NANOS, Logarithm.NATURAL::compute);
             case LOG10 -> createUnary(SCALAR_NANOS, Logarithm.DECIMAL::compute);
             case EXP -> createUnary(SCALAR_NANOS, Exponential::compute);
@@ -119,37 +81,17 @@ public final class DoubleKernels {
     /** Returns a function of one argument for {@code value OP constant}, or null if there is no such form. */
     public static @Nullable Operation createWithConstant(Function function, double constant) {
         return switch (function) {
-            case ADD ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = values[row] + constant;
-                    }
-                });
-            case MULTIPLY ->
-                createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-                    for (int row = 0; row < rowCount; row++) {
-                        results[row] = values[row] * constant;
-                    }
-                });
-            case DIVIDE ->
-                constant == 0
+            case ADD, MULTIPLY, DIVIDE ->
+                function == Function.DIVIDE && constant == 0
                         ? null
-                        : createUnary(2 * SIMD_NANOS, (values, rowCount, results) -> {
-                            for (int row = 0; row < rowCount; row++) {
-                                results[row] = values[row] / constant;
-                            }
-                        });
+                        : createGenerated(function, FIRST_ARGUMENT, CONSTANT, constant);
             default -> null;
         };
     }
 
     /** Returns {@code constant - value}. */
     public static Operation createSubtractFrom(double constant) {
-        return createUnary(SIMD_NANOS, (values, rowCount, results) -> {
-            for (int row = 0; row < rowCount; row++) {
-                results[row] = constant - values[row];
-            }
-        });
+        return createGenerated(Function.SUBTRACT, CONSTANT, FIRST_ARGUMENT, constant);
     }
 
     /** Returns POWER with the exponent 0.5, which differs from SQRT at -0 and at negative infinity. */
@@ -173,35 +115,19 @@ public final class DoubleKernels {
 
     /** Returns {@code constant / value}. */
     public static Operation createDivisionOf(double constant) {
-        return createUnary(2 * SIMD_NANOS, (values, rowCount, results) -> divide(constant, values, rowCount, results));
+        return createGenerated(Function.DIVIDE, CONSTANT, FIRST_ARGUMENT, constant);
     }
 
-    private static void divide(double left, double[] right, int rowCount, double[] results) {
-        int row = 0;
-        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
-            DoubleVector divisor = DoubleVector.fromArray(DOUBLES, right, row);
-            DoubleVector.broadcast(DOUBLES, left)
-                    .div(divisor)
-                    .blend(Double.NaN, divisor.compare(VectorOperators.EQ, 0.0))
-                    .intoArray(results, row);
-        }
-        for (; row < rowCount; row++) {
-            results[row] = right[row] == 0 ? Double.NaN : left / right[row];
-        }
-    }
-
-    private static void divide(double[] left, double[] right, int rowCount, double[] results) {
-        int row = 0;
-        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
-            DoubleVector divisor = DoubleVector.fromArray(DOUBLES, right, row);
-            DoubleVector.fromArray(DOUBLES, left, row)
-                    .div(divisor)
-                    .blend(Double.NaN, divisor.compare(VectorOperators.EQ, 0.0))
-                    .intoArray(results, row);
-        }
-        for (; row < rowCount; row++) {
-            results[row] = right[row] == 0 ? Double.NaN : left[row] / right[row];
-        }
+    private static Operation createGenerated(Function function, Step left, Step right, double... constants) {
+        double nanosPerRow = switch (function) {
+            case DIVIDE -> 2 * SIMD_NANOS;
+            case SQRT -> 4 * SIMD_NANOS;
+            default -> SIMD_NANOS;
+        };
+        return new Operation(
+                new ArithmeticProgram(List.of(left, right, new Apply(function, 0, 1))).createKernel(constants),
+                DataType.DOUBLE,
+                nanosPerRow);
     }
 
     /** A result in [0, |divisor|) proves that the estimated quotient was right, and the remainder is then exact. */

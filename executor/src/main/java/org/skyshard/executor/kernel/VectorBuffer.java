@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
@@ -11,6 +12,9 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.Selection;
 
 /** The arrays of one result. Each getter returns the same array, with its contents, until a release or a larger size. */
 public final class VectorBuffer {
@@ -91,6 +95,31 @@ public final class VectorBuffer {
             case BooleanColumn _, DecimalColumn _ -> null;
         };
         return Vectors.gather(source, rows, 0, count, reusable);
+    }
+
+    /** Returns the selected ones of the source's {@code rowCount} rows, in this buffer's arrays. */
+    public ColumnVector compressRows(ColumnVector source, Selection rows, int rowCount) {
+        int capacity = rows.getCount() + ArrayLease.PADDING;
+        return switch (source) {
+            case FloatColumn(float[] values) -> {
+                CompressKernels.compressValues(values, rows, rowCount, getFloats(capacity));
+                yield new FloatColumn(getFloats(capacity));
+            }
+            case DoubleColumn(double[] values) -> {
+                CompressKernels.compressValues(values, rows, rowCount, getDoubles(capacity));
+                yield new DoubleColumn(getDoubles(capacity));
+            }
+            case IntColumn(int[] values, long[] nulls)
+            when nulls == null -> {
+                CompressKernels.compressValues(values, rows, rowCount, getInts(capacity));
+                yield new IntColumn(getInts(capacity), null);
+            }
+            case BytesColumn(int[] codes, BytesDictionary dictionary) -> {
+                CompressKernels.compressValues(codes, rows, rowCount, getInts(capacity));
+                yield new BytesColumn(getInts(capacity), dictionary);
+            }
+            default -> gatherRows(source, rows.getRows(), rows.getCount());
+        };
     }
 
     /** Returns the arrays to the pool, which invalidates every vector built on them. */

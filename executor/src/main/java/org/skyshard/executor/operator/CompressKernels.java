@@ -38,16 +38,22 @@ public final class CompressKernels {
         }
         long[] words = selection.getBitmap();
         int position = 0;
-        for (int row = 0; row < (rowCount & -LANES); row += LANES) {
-            int bits = (int) (words[row >>> 6] >>> row) & (1 << LANES) - 1;
-            IntVector vector = IntVector.fromArray(INTS, source, row);
-            vector = HAS_COMPRESS_INSTRUCTION
-                    ? vector.compress(VectorMask.fromLong(INTS, bits))
-                    : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES).selectFrom(vector);
-            vector.intoArray(target, position);
-            position += Integer.bitCount(bits);
+        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
+            long word = words[start >>> 6];
+            if (word == 0) {
+                continue;
+            }
+            for (int lane = 0; lane < Long.SIZE; lane += LANES) {
+                int bits = (int) (word >>> lane) & (1 << LANES) - 1;
+                IntVector vector = IntVector.fromArray(INTS, source, start + lane);
+                vector = HAS_COMPRESS_INSTRUCTION
+                        ? vector.compress(VectorMask.fromLong(INTS, bits))
+                        : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES).selectFrom(vector);
+                vector.intoArray(target, position);
+                position += Integer.bitCount(bits);
+            }
         }
-        for (int row = rowCount & -LANES; row < rowCount; row++) {
+        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
             target[position] = source[row];
             position += (int) (words[row >>> 6] >>> row) & 1;
         }
@@ -63,18 +69,24 @@ public final class CompressKernels {
         }
         long[] words = selection.getBitmap();
         int position = 0;
-        for (int row = 0; row < (rowCount & -LANES); row += LANES) {
-            int bits = (int) (words[row >>> 6] >>> row) & (1 << LANES) - 1;
-            FloatVector vector = FloatVector.fromArray(FLOATS, source, row);
-            vector = HAS_COMPRESS_INSTRUCTION
-                    ? vector.compress(VectorMask.fromLong(FLOATS, bits))
-                    : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES)
-                            .selectFrom(vector.reinterpretAsInts())
-                            .reinterpretAsFloats();
-            vector.intoArray(target, position);
-            position += Integer.bitCount(bits);
+        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
+            long word = words[start >>> 6];
+            if (word == 0) {
+                continue;
+            }
+            for (int lane = 0; lane < Long.SIZE; lane += LANES) {
+                int bits = (int) (word >>> lane) & (1 << LANES) - 1;
+                FloatVector vector = FloatVector.fromArray(FLOATS, source, start + lane);
+                vector = HAS_COMPRESS_INSTRUCTION
+                        ? vector.compress(VectorMask.fromLong(FLOATS, bits))
+                        : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES)
+                                .selectFrom(vector.reinterpretAsInts())
+                                .reinterpretAsFloats();
+                vector.intoArray(target, position);
+                position += Integer.bitCount(bits);
+            }
         }
-        for (int row = rowCount & -LANES; row < rowCount; row++) {
+        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
             target[position] = source[row];
             position += (int) (words[row >>> 6] >>> row) & 1;
         }
@@ -90,18 +102,24 @@ public final class CompressKernels {
         }
         long[] words = selection.getBitmap();
         int position = 0;
-        for (int row = 0; row < (rowCount & -WIDE_LANES); row += WIDE_LANES) {
-            int bits = (int) (words[row >>> 6] >>> row) & (1 << WIDE_LANES) - 1;
-            LongVector vector = LongVector.fromArray(LONGS, source, row);
-            vector = HAS_COMPRESS_INSTRUCTION
-                    ? vector.compress(VectorMask.fromLong(LONGS, bits))
-                    : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
-                            .selectFrom(vector.reinterpretAsInts())
-                            .reinterpretAsLongs();
-            vector.intoArray(target, position);
-            position += Integer.bitCount(bits);
+        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
+            long word = words[start >>> 6];
+            if (word == 0) {
+                continue;
+            }
+            for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
+                int bits = (int) (word >>> lane) & (1 << WIDE_LANES) - 1;
+                LongVector vector = LongVector.fromArray(LONGS, source, start + lane);
+                vector = HAS_COMPRESS_INSTRUCTION
+                        ? vector.compress(VectorMask.fromLong(LONGS, bits))
+                        : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
+                                .selectFrom(vector.reinterpretAsInts())
+                                .reinterpretAsLongs();
+                vector.intoArray(target, position);
+                position += Integer.bitCount(bits);
+            }
         }
-        for (int row = rowCount & -WIDE_LANES; row < rowCount; row++) {
+        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
             target[position] = source[row];
             position += (int) (words[row >>> 6] >>> row) & 1;
         }
@@ -117,25 +135,31 @@ public final class CompressKernels {
         }
         long[] words = selection.getBitmap();
         int position = 0;
-        for (int row = 0; row < (rowCount & -WIDE_LANES); row += WIDE_LANES) {
-            int bits = (int) (words[row >>> 6] >>> row) & (1 << WIDE_LANES) - 1;
-            DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, row);
-            vector = HAS_COMPRESS_INSTRUCTION
-                    ? vector.compress(VectorMask.fromLong(DOUBLES, bits))
-                    : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
-                            .selectFrom(vector.reinterpretAsInts())
-                            .reinterpretAsDoubles();
-            vector.intoArray(target, position);
-            position += Integer.bitCount(bits);
+        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
+            long word = words[start >>> 6];
+            if (word == 0) {
+                continue;
+            }
+            for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
+                int bits = (int) (word >>> lane) & (1 << WIDE_LANES) - 1;
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, start + lane);
+                vector = HAS_COMPRESS_INSTRUCTION
+                        ? vector.compress(VectorMask.fromLong(DOUBLES, bits))
+                        : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
+                                .selectFrom(vector.reinterpretAsInts())
+                                .reinterpretAsDoubles();
+                vector.intoArray(target, position);
+                position += Integer.bitCount(bits);
+            }
         }
-        for (int row = rowCount & -WIDE_LANES; row < rowCount; row++) {
+        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
             target[position] = source[row];
             position += (int) (words[row >>> 6] >>> row) & 1;
         }
     }
 
     private static boolean isFasterThanGather(Selection selection, int rowCount, int laneCount) {
-        return 3L * laneCount * selection.getCount() > 8L * rowCount;
+        return (long) laneCount * selection.getCount() > rowCount;
     }
 
     private static int[] createPermutations(int intsPerElement) {

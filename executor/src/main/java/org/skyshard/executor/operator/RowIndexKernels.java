@@ -50,13 +50,17 @@ public final class RowIndexKernels {
 
     private static int convertByCompression(long[] words, int rowCount, int[] output, int offset) {
         int position = offset;
-        for (int row = 0; row < rowCount; row += LANE_COUNT) {
-            long bits = words[row >>> 6] >>> row & -1L >>> -LANE_COUNT;
-            IntVector.broadcast(INTS, row)
-                    .addIndex(1)
-                    .compress(VectorMask.fromLong(INTS, bits))
-                    .intoArray(output, position);
-            position += Long.bitCount(bits);
+        IntVector laneIndexes = IntVector.zero(INTS).addIndex(1);
+        for (int start = 0; start < rowCount; start += Long.SIZE) {
+            long word = words[start >>> 6];
+            for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+                long bits = word >>> lane & -1L >>> -LANE_COUNT;
+                laneIndexes
+                        .add(start + lane)
+                        .compress(VectorMask.fromLong(INTS, bits))
+                        .intoArray(output, position);
+                position += Long.bitCount(bits);
+            }
         }
         return position;
     }

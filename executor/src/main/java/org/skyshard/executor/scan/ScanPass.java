@@ -35,6 +35,15 @@ final class ScanPass {
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
 
+    /**
+     * From this many queries on, each evicts the others' state from the cache, so batches are larger if the heap allows
+     * it. See journal/fused-loops.md.
+     */
+    private static final int MINIMUM_LARGE_BATCH_VIEW_COUNT = 6;
+
+    private static final int LARGE_BATCH_FACTOR = Integer.highestOneBit(Math.clamp(
+            Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors() / (128 << 20), 1, 4));
+
     private int batchRowCount;
 
     private final BufferPool pool;
@@ -101,6 +110,7 @@ final class ScanPass {
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
         }
         schedule = new ReleaseSchedule(views);
+        batchRowCount *= views.size() >= MINIMUM_LARGE_BATCH_VIEW_COUNT ? LARGE_BATCH_FACTOR : 1;
         int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
         batchRowCount =
                 Math.min(batchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));

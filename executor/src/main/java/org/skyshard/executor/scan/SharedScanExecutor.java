@@ -30,7 +30,7 @@ public final class SharedScanExecutor implements SharedScan {
     private final Map<String, TableRowBatch> tables = new HashMap<>();
     private List<CompiledFragment> compiledFragments = List.of();
 
-    /** @param batchRowCount the most rows in a batch, unless one parent has more children */
+    /** @param batchRowCount the most rows in a batch of a few queries, unless one parent has more children */
     public SharedScanExecutor(int batchRowCount) {
         this.batchRowCount = batchRowCount;
     }
