@@ -90,3 +90,16 @@ SELECT a.object_id, b.object_id FROM object a JOIN object b ON a.object_id <> b.
 SELECT v.band, d.detection_id FROM visit v, detection d QUALIFY ROW_NUMBER() OVER (PARTITION BY v.band ORDER BY DISTANCE(v.ra, v.dec, d.ra, d.dec), d.detection_id) <= 3
 SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a, object b WHERE a.object_id <> b.object_id GROUP BY 1
 SELECT t.name, (SELECT MIN(DISTANCE(t.ra, t.dec, o.ra, o.dec)) FROM object o) FROM (SELECT * FROM TAP_UPLOAD.targets UNION ALL SELECT * FROM TAP_UPLOAD.targets) t
+-- Keys and calls that a replicated table or a parent row determines, also with repeated join keys.
+SELECT v.visit_id, v.band, v.airmass, COUNT(*), AVG(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id WHERE v.dec > -50 GROUP BY 1, 2, 3
+SELECT d.visit_id, MAX(v.band), MIN(v.airmass), SUM(v.airmass), COUNT(*) FROM detection d JOIN visit v ON v.visit_id = d.visit_id GROUP BY 1
+SELECT FLOOR(v.airmass * 3), d.band, COUNT(DISTINCT d.visit_id), MAX(v.dec), COUNT(*) FROM detection d JOIN visit v ON v.visit_id = d.visit_id WHERE d.flux > 220 GROUP BY 1, 2
+SELECT v.band, COUNT(DISTINCT d.visit_id), MAX(v.dec), MEDIAN(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id WHERE d.flux > 220 GROUP BY 1
+SELECT d.visit_id, MAX(v.dec), COUNT(DISTINCT v.band), COUNT(*) FROM detection d JOIN visit v ON v.visit_id / 4 = d.visit_id GROUP BY 1
+SELECT v.band, MAX(v.airmass), COUNT(DISTINCT v.visit_id), COUNT(*) FROM detection d JOIN visit v ON v.band = d.band GROUP BY 1
+SELECT v.band, MAX(v.airmass), COUNT(*) FROM detection d JOIN visit v ON v.band = d.band AND v.airmass * 230 < d.flux GROUP BY 1
+SELECT v.band, v.airmass > 1.5, COUNT(*) FROM detection d LEFT JOIN visit v ON v.visit_id = d.visit_id GROUP BY 1, 2
+SELECT o.object_id, o.class, d.band, MAX(o.flux), MIN(o.tract) FILTER (WHERE d.flux > 100) FROM object o LEFT JOIN detection d USING (object_id) GROUP BY 1, 2, 3
+SELECT d.detection_id, t.n FROM detection d LEFT JOIN (SELECT visit_id, COUNT(*) AS n FROM detection GROUP BY 1) t ON t.visit_id IS NOT DISTINCT FROM d.visit_id
+SELECT o.object_id, t.n FROM object o JOIN (SELECT class, COUNT(*) AS n FROM object GROUP BY 1) t ON t.class IS NOT DISTINCT FROM o.class
+SELECT SUM(CASE WHEN visit_id IN (SELECT visit_id / 3 - 2 FROM visit) THEN 1 ELSE 0 END) FROM detection WHERE visit_id IN (SELECT visit_id / 2 FROM visit)

@@ -50,7 +50,7 @@ public final class Planner {
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
             Estimator estimator = new Estimator();
-            Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees())
+            Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees(), context.getWorkerCount())
                     .optimize(query.relation(), query.getFieldColumns());
             QueryPlan plan =
                     new StagePlanner(estimator, options, context, binder.getOverlapDegrees()).createPlan(relation);

@@ -21,6 +21,11 @@ public record PlannerOptions(
     public static final PlannerOptions DEFAULT =
             new PlannerOptions(64L << 20, 64L << 20, 64L << 20, 5_000_000, 2_000, 10_000_000);
 
+    /** Returns the factor, at most 1, by which row count thresholds follow lowered byte thresholds. */
+    public double getScale() {
+        return Math.min(1, (double) gatherBytes / DEFAULT.gatherBytes);
+    }
+
     /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {
         double scale = (double) bytes / DEFAULT.gatherBytes;

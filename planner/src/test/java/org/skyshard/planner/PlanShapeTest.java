@@ -84,6 +84,7 @@ class PlanShapeTest implements PlanningContext {
             C | (streaming) | SELECT flux - LAG(flux) OVER (PARTITION BY object_id ORDER BY mjd) FROM detection
             C | ParentKeyJoin | SELECT o.object_id, AVG(v.airmass) FROM visit v, object o, detection d WHERE d.object_id = o.object_id AND v.visit_id = d.visit_id GROUP BY 1
             C | by object_id (streaming) | SELECT o.ra, o.class, COUNT(*) FROM object o JOIN detection d USING (object_id) GROUP BY 1, 2, d.object_id
+            C S S | DENSE_RANK | SELECT v.band, FLOOR(v.airmass * 5), AVG(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id GROUP BY 1, 2
             C | ParentKeyJoin ANTI | SELECT o.ra FROM object o LEFT JOIN detection d USING (object_id) WHERE d.object_id IS NULL
             C | ParentKeyJoin LEFT | SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) FROM object o
             C | with overlap | SELECT b.object_id, COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 10 GROUP BY 1

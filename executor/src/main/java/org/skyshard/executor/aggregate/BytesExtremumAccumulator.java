@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.ArrayLease;
@@ -12,10 +14,15 @@ import org.skyshard.plan.AggregateCall;
 /** MIN or MAX over {@link OrderedBytes}. */
 final class BytesExtremumAccumulator implements Accumulator {
     private static final int ARRAY_OVERHEAD_BYTES = 24;
+    private static final int PREFIX_BYTES = 7;
 
     private final DataType type;
     private final int direction;
     private byte[][] extrema = new byte[0][];
+
+    /** The {@link #computePrefix} of each extremum, which decides most comparisons. */
+    private long[] prefixes = new long[0];
+
     private long valueBytes;
 
     BytesExtremumAccumulator(DataType type, boolean maximum) {
@@ -25,6 +32,8 @@ final class BytesExtremumAccumulator implements Accumulator {
 
     @Override
     public void resize(int groupCapacity) {
+        prefixes = Arrays.copyOf(prefixes, groupCapacity);
+        Arrays.fill(prefixes, extrema.length, groupCapacity, Long.MIN_VALUE);
         extrema = Arrays.copyOf(extrema, groupCapacity);
     }
 
@@ -33,6 +42,24 @@ final class BytesExtremumAccumulator implements Accumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         ColumnVector column = arguments.getFirst();
         rows.excludeNulls(column, valid);
+        if (column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
+            long[] entryPrefixes = dictionary.size() <= rows.getCount() ? lease.takeLongs(dictionary.size()) : null;
+            for (int code = 0; entryPrefixes != null && code < dictionary.size(); code++) {
+                entryPrefixes[code] = computePrefix(dictionary, code);
+            }
+            int[] indexes = rows.getRows();
+            grouping.visitPositions((group, position) -> {
+                if (Bitmaps.isSet(valid, position)) {
+                    int code = codes[indexes[position]];
+                    long prefix = entryPrefixes == null ? computePrefix(dictionary, code) : entryPrefixes[code];
+                    if (prefix > prefixes[group]
+                            || (prefix == prefixes[group] && dictionary.getLength(code) >= PREFIX_BYTES)) {
+                        addEntry(group, dictionary, code);
+                    }
+                }
+            });
+            return;
+        }
         grouping.visitPositions((group, position) -> {
             if (Bitmaps.isSet(valid, position)) {
                 addValue(group, OrderedBytes.encodeValue(column, rows.getRow(position)));
@@ -75,7 +102,31 @@ final class BytesExtremumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return 8L * extrema.length + valueBytes;
+        return 16L * extrema.length + valueBytes;
+    }
+
+    private void addEntry(int group, BytesDictionary dictionary, int code) {
+        byte[] current = extrema[group];
+        int start = dictionary.offsets()[code];
+        int end = dictionary.offsets()[code + 1];
+        if (current == null
+                || Arrays.compareUnsigned(dictionary.data(), start, end, current, 0, current.length) * direction > 0) {
+            addValue(group, Arrays.copyOfRange(dictionary.data(), start, end));
+        }
+    }
+
+    private long computePrefix(BytesDictionary dictionary, int code) {
+        return computePrefix(dictionary.data(), dictionary.offsets()[code], dictionary.getLength(code));
+    }
+
+    /** Returns the first bytes and then their count, as a number that is greater for a more extreme value. */
+    private long computePrefix(byte[] data, int offset, int length) {
+        int count = Math.min(length, PREFIX_BYTES);
+        long prefix = 0;
+        for (int index = 0; index < count; index++) {
+            prefix |= (data[offset + index] & 0xFFL) << (Byte.SIZE * (PREFIX_BYTES - 1 - index));
+        }
+        return (prefix * (PREFIX_BYTES + 1) + count) * direction;
     }
 
     private void addValue(int group, byte[] value) {
@@ -83,6 +134,7 @@ final class BytesExtremumAccumulator implements Accumulator {
         if (current == null || Arrays.compareUnsigned(value, current) * direction > 0) {
             valueBytes += value.length - (current == null ? -ARRAY_OVERHEAD_BYTES : current.length);
             extrema[group] = value;
+            prefixes[group] = computePrefix(value, 0, value.length);
         }
     }
 }

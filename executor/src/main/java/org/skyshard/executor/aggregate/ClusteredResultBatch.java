@@ -58,6 +58,9 @@ final class ClusteredResultBatch extends ResultBatch {
         if (index < layout.getKeyCount()) {
             return gatherKeys(layout.getKeyColumns().get(index), rows);
         }
+        if (layout.getCall(index).getConstantInGroup()) {
+            return gatherKeys(layout.getCall(index).getArgumentColumns(0), rows);
+        }
         int state = layout.getStateIndex(index);
         StateDefinition definition = layout.getStates().get(state);
         if (accumulators[state] == null) {

@@ -1,9 +1,9 @@
 package org.skyshard.executor.fragment;
 
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.Fragment;
 import org.skyshard.executor.FragmentContext;
 import org.skyshard.executor.FragmentInstance;
@@ -16,6 +16,7 @@ import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.executor.output.RoutingOperator;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.ValueType;
@@ -39,7 +40,7 @@ public final class CompiledFragment implements Fragment {
     @Override
     public void prepare() {
         views = new ViewPlan(stage, context);
-        getViews().analyzeTree(stage.getRoot(), this::readSingleRow);
+        getViews().analyzeTree(stage.getRoot(), this::readRows);
         if (stage.getKind() != Stage.Kind.SINGLE) {
             createSharedBuilds(stage.getRoot());
         }
@@ -56,6 +57,9 @@ public final class CompiledFragment implements Fragment {
     @Override
     public void close() {
         sharedBuilds.values().forEach(JoinBuild::close);
+        if (views != null) {
+            views.releaseMemory();
+        }
     }
 
     /** Compiles the view of a pipeline that reads a slice into the graph of its table. */
@@ -97,15 +101,15 @@ public final class CompiledFragment implements Fragment {
         }
     }
 
-    private @Nullable List<@Nullable Object> readSingleRow(PlanNode subtree) {
+    private @Nullable Batch readRows(PlanNode subtree, int maximumRowCount, long maximumBytes) {
         if (stage.getKind() == Stage.Kind.SINGLE
                 || !isSameForAllUnits(subtree)
                 || subtree.getOutputTypesList().contains(ValueType.BINARY)) {
             return null;
         }
-        SingleRowReader reader = new SingleRowReader(subtree.getOutputTypesCount());
-        executeSubtree(subtree, reader);
-        return reader.getValues();
+        RowCollector collector = new RowCollector(PlanTypes.getOutputTypes(subtree), maximumRowCount, maximumBytes);
+        executeSubtree(subtree, collector);
+        return collector.getRows();
     }
 
     private void executeSubtree(PlanNode subtree, Operator output) {

@@ -60,7 +60,7 @@ final class UniqueKeyIndex {
         return true;
     }
 
-    private static Operation createSequenceLookup(long firstKey, int tableRowCount) {
+    static Operation createSequenceLookup(long firstKey, int tableRowCount) {
         Operation general = createLookup(
                 key -> Long.compareUnsigned(key - firstKey, tableRowCount) < 0 ? (int) (key - firstKey) : NO_ROW,
                 Operation.SIMD_NANOS);
@@ -96,7 +96,7 @@ final class UniqueKeyIndex {
         return new Operation(kernel, DataType.INTEGER, nanosPerRow);
     }
 
-    private static long getKey(ColumnVector keys, int row) {
+    static long getKey(ColumnVector keys, int row) {
         return keys instanceof IntColumn column ? column.values()[row] : ((LongColumn) keys).values()[row];
     }
 }

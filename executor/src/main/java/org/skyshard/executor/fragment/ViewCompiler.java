@@ -1,6 +1,7 @@
 package org.skyshard.executor.fragment;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -93,6 +94,8 @@ final class ViewCompiler {
                                 node.getInputs(1),
                                 left.get(join.getLeftKeys(view.keyIndex())),
                                 matchConjuncts);
+                    case ViewJoin.Broadcast broadcast ->
+                        lookUpBroadcast(broadcast, node, left.get(join.getLeftKeys(0)), matchConjuncts);
                     case ViewJoin.SingleRow row -> getConstants(row, node.getInputs(1));
                 });
         if (view.keyIndex() != ViewJoin.NO_KEY) {
@@ -152,12 +155,32 @@ final class ViewCompiler {
             columns.add(new LookupColumn(column, dimension.rowCount()).createNode(rows, type));
         }
         long[] selectedRows = dimension.selectedRows();
-        if (selectedRows != null) {
-            matchConjuncts.add(RowTests.createCondition(rows, selectedRows));
-            return compileNode(right, columns, new ArrayList<>());
+        matchConjuncts.add(testRowExists(rows, selectedRows));
+        return compileNode(right, columns, selectedRows == null ? matchConjuncts : new ArrayList<>());
+    }
+
+    private List<Node> lookUpBroadcast(
+            ViewJoin.Broadcast broadcast, PlanNode node, Node leftKey, List<Node> matchConjuncts) {
+        Node rows = graph.applyOperation(
+                broadcast.signature(),
+                broadcast.rowLookup(),
+                broadcast.presentRows() == null ? leftKey : Conversions.removeWidening(leftKey));
+        matchConjuncts.add(testRowExists(rows, broadcast.presentRows()));
+        Iterator<ColumnVector> values = broadcast.values().columns().iterator();
+        List<Node> columns = new ArrayList<>();
+        for (DataType type : PlanTypes.getOutputTypes(node.getInputs(1))) {
+            columns.add(
+                    columns.size() == node.getJoin().getRightKeys(0)
+                            ? leftKey
+                            : new LookupColumn(values.next(), broadcast.values().rowCount()).createNode(rows, type));
         }
-        Node noRow = graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW);
-        matchConjuncts.add(Conditions.createComplement(Conditions.createEquality(rows, noRow, false)));
-        return compileNode(right, columns, matchConjuncts);
+        return columns;
+    }
+
+    private Node testRowExists(Node rows, long @Nullable [] selectedRows) {
+        return selectedRows != null
+                ? RowTests.createCondition(rows, selectedRows)
+                : Conditions.createComplement(Conditions.createEquality(
+                        rows, graph.getConstant(DataType.INTEGER, UniqueKeyIndex.NO_ROW), false));
     }
 }

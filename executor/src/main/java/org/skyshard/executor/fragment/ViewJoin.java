@@ -2,6 +2,7 @@ package org.skyshard.executor.fragment;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.Operation;
 
@@ -20,6 +21,23 @@ sealed interface ViewJoin {
         @Override
         public int keyIndex() {
             return NO_KEY;
+        }
+    }
+
+    /**
+     * Joins on its only key to a computed right input: see {@link BroadcastLookups}.
+     *
+     * @param signature equal for equal lookups
+     * @param rowLookup maps a key to a row of {@code values}
+     * @param values the right input's columns, without the key
+     * @param presentRows if present, has bit i + 1 set if row i of {@code values} is a row of the right input
+     */
+    record Broadcast(
+            Object signature, Operation rowLookup, Batch values, long @Nullable [] presentRows, long indexBytes)
+            implements ViewJoin {
+        @Override
+        public int keyIndex() {
+            return 0;
         }
     }
 

@@ -10,6 +10,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.FragmentContext;
@@ -18,6 +19,7 @@ import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
@@ -34,26 +36,36 @@ import org.skyshard.plan.ValueType;
  */
 final class ViewPlan {
     private static final int NO_COLUMN = -1;
+    private static final long MAXIMUM_BROADCAST_BYTES = 64 << 20;
 
     private final String sliceTable;
     /** A stage that reads a few objects or regions joins too few rows to repay a pass over a replicated table. */
     private final boolean readsFewRows;
 
     private final FragmentContext context;
+    private final boolean scansChunks;
+    private final MemoryReservation memory;
+    private long broadcastBytes;
     private final PrecomputedColumns precomputedColumns = new PrecomputedColumns();
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
 
     @FunctionalInterface
     interface SubtreeReader {
-        /** Returns the values of an analyzed subtree if it has the same one row in all units, and otherwise null. */
+        /** Returns the rows of an analyzed subtree if all units have the same and they are within the limits; else null. */
         @Nullable
-        List<@Nullable Object> readSingleRow(PlanNode subtree);
+        Batch readRows(PlanNode subtree, int maximumRowCount, long maximumBytes);
     }
 
     ViewPlan(Stage stage, FragmentContext context) {
         sliceTable = stage.getSliceTable();
         readsFewRows = stage.getConstraintsList().stream().anyMatch(constraint -> !constraint.hasRange());
         this.context = context;
+        scansChunks = stage.getKind() == Stage.Kind.CHUNKS;
+        memory = new MemoryReservation(context.getMemory());
+    }
+
+    void releaseMemory() {
+        memory.close();
     }
 
     /** Returns the source of the longest view that ends at the node; the node itself if there is no such view. */
@@ -90,9 +102,9 @@ final class ViewPlan {
         if (!node.hasJoin() || join.getType() == JoinType.RIGHT || join.getType() == JoinType.FULL) {
             return;
         }
-        List<@Nullable Object> values = join.getLeftKeysCount() == 0 ? reader.readSingleRow(node.getInputs(1)) : null;
-        if (values != null) {
-            joins.put(node, new ViewJoin.SingleRow(values));
+        Batch single = join.getLeftKeysCount() == 0 ? reader.readRows(node.getInputs(1), 1, Long.MAX_VALUE) : null;
+        if (single != null && single.rowCount() == 1) {
+            joins.put(node, new ViewJoin.SingleRow(Batches.toRows(single).getFirst()));
         }
         for (int key = 0; key < join.getLeftKeysCount() && !joins.containsKey(node); key++) {
             ViewJoin view =
@@ -100,6 +112,29 @@ final class ViewPlan {
                             ? new ViewJoin.Parent(key)
                             : findDimension(node, key);
             if (view != null) {
+                joins.put(node, view);
+            }
+        }
+        if (!joins.containsKey(node) && scansChunks && !readsFewRows && join.getLeftKeysCount() == 1) {
+            addBroadcast(node, reader);
+        }
+    }
+
+    private void addBroadcast(PlanNode node, SubtreeReader reader) {
+        PlanNode right = node.getInputs(1);
+        DataType keyType =
+                PlanTypes.toDataType(right.getOutputTypes(node.getJoin().getRightKeys(0)));
+        Batch rows = BroadcastLookups.isSupportedKey(keyType)
+                ? reader.readRows(
+                        right,
+                        DimensionTable.MAXIMUM_ROW_COUNT,
+                        Math.min(MAXIMUM_BROADCAST_BYTES, context.getMemory().getLimitBytes() / 8))
+                : null;
+        ViewJoin.Broadcast view = rows == null ? null : BroadcastLookups.createJoin(node.getJoin(), rows, keyType);
+        if (view != null) {
+            long bytes = broadcastBytes + view.indexBytes() + Batches.getByteSize(view.values());
+            if (memory.tryResize(bytes)) {
+                broadcastBytes = bytes;
                 joins.put(node, view);
             }
         }

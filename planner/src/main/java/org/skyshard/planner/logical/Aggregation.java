@@ -54,6 +54,10 @@ public record Aggregation(
         return function == AggregateFunction.COUNT || function == AggregateFunction.REGR_COUNT;
     }
 
+    public boolean isExtremum() {
+        return function == AggregateFunction.MIN || function == AggregateFunction.MAX;
+    }
+
     public boolean isPercentile() {
         return function == AggregateFunction.PERCENTILE_CONT || function == AggregateFunction.PERCENTILE_DISC;
     }

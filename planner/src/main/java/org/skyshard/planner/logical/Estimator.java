@@ -5,6 +5,7 @@ import java.util.List;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
@@ -197,7 +198,13 @@ public final class Estimator {
                 aggregate.calls().get(column).isCount()
                         ? Math.min(BIN_COUNT, estimateRows(relation))
                         : estimateRows(relation);
-            case Relation.Window window when window.calls().containsKey(column) -> estimateRows(relation);
+            case Relation.Window window
+            when window.calls().containsKey(column) ->
+                window.calls().get(column).template().getKind() == WindowCall.Kind.DENSE_RANK
+                        ? estimateGroups(
+                                window.input(),
+                                window.order().stream().map(Ordering::column).toList())
+                        : estimateRows(relation);
             case Relation.Unary unary -> estimateDistinct(unary.input(), column);
         };
     }

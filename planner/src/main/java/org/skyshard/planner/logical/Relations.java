@@ -123,6 +123,17 @@ public final class Relations {
         };
     }
 
+    /** As {@link #mapInputs}, but returns the same object if {@code transform} does so for every input. */
+    public static Relation mapChangedInputs(Relation relation, UnaryOperator<Relation> transform) {
+        Relation mapped = mapInputs(relation, transform);
+        for (int index = 0; index < relation.getInputs().size(); index++) {
+            if (mapped.getInputs().get(index) != relation.getInputs().get(index)) {
+                return mapped;
+            }
+        }
+        return relation;
+    }
+
     /** Returns true if the relation or any descendant satisfies the predicate. */
     public static boolean contains(Relation relation, Predicate<Relation> predicate) {
         if (predicate.test(relation)) {

@@ -16,8 +16,11 @@ public record WindowFunction(
         WindowCall template,
         List<Scalar> arguments,
         @Nullable Aggregation aggregation) {
-    public static final WindowFunction ROW_NUMBER = new WindowFunction(
-            createDefaultFrame().setKind(WindowCall.Kind.ROW_NUMBER).build(), List.of(), null);
+    public static final WindowFunction ROW_NUMBER = createRanking(WindowCall.Kind.ROW_NUMBER);
+
+    public static WindowFunction createRanking(WindowCall.Kind kind) {
+        return new WindowFunction(createDefaultFrame().setKind(kind).build(), List.of(), null);
+    }
 
     /** Returns a template with the frame RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW. */
     public static WindowCall.Builder createDefaultFrame() {

@@ -7,7 +7,10 @@ import java.util.Objects;
 import org.skyshard.plan.Filter;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Project;
+import org.skyshard.plan.Scan;
 import org.skyshard.plan.SortKey;
+import org.skyshard.plan.Stages;
+import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -102,6 +105,18 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
             }
         }
         return assignments.size() == columns.size() ? this : project(assignments);
+    }
+
+    /** As {@link #isScanChain}, but a replicated table's rows may also get dense ranks, which are equal on all workers. */
+    boolean isRankedScanChain() {
+        return isScanChain()
+                || Stages.streamNodes(node)
+                        .allMatch(current -> current.hasFilter()
+                                || current.hasProject()
+                                || current.getScan().getSource() == Scan.Source.REPLICATED
+                                || (current.hasWindow()
+                                        && current.getWindow().getCallsList().stream()
+                                                .allMatch(call -> call.getKind() == WindowCall.Kind.DENSE_RANK)));
     }
 
     /** Returns true if the tree is only filters and projections over a leaf. */

@@ -15,6 +15,7 @@ import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.FunctionalDependencies;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.RankLimit;
 import org.skyshard.planner.logical.Relation;
@@ -142,8 +143,17 @@ final class GroupingPlanner {
 
     private Fragment aggregateInPlace(Relation.Aggregate aggregate, Fragment input) {
         Aggregate.Builder message = encodeAggregate(aggregate, input, Aggregate.Mode.COMPLETE);
-        findClusteredKey(aggregate.input(), input, aggregate.keys())
-                .ifPresent(key -> message.setClusteredColumn(input.getIndex(key)));
+        findClusteredKey(aggregate.input(), input, aggregate.keys()).ifPresent(key -> {
+            message.setClusteredColumn(input.getIndex(key));
+            int index = 0;
+            for (Aggregation call : aggregate.calls().values()) {
+                message.getCallsBuilder(index++)
+                        .setConstantInGroup(call.isExtremum()
+                                && call.filter().equals(Constant.TRUE)
+                                && FunctionalDependencies.determines(
+                                        aggregate.input(), key, call.arguments().getFirst()));
+            }
+        });
         // An output column that is also an input column is a key, or a value that the keys determine.
         return Fragment.create(
                 input.createParent().setAggregate(message),

@@ -106,7 +106,7 @@ final class JoinPlanner {
     private boolean isSmall(Relation relation, List<Fragment> branches) {
         return (branches.size() == 1
                         && isSingle(branches)
-                        && branches.getFirst().isScanChain())
+                        && branches.getFirst().isRankedScanChain())
                 || estimator.estimateBytes(relation) <= stages.getOptions().broadcastBytes();
     }
 
@@ -119,7 +119,7 @@ final class JoinPlanner {
         return StagePlanner.mapBranches(probes, probe -> {
             Distribution distribution = probe.distribution();
             JoinRouting.Result routed = null;
-            boolean inlined = gathered.isScanChain() && !placement.scansAttached();
+            boolean inlined = gathered.isRankedScanChain() && !placement.scansAttached();
             if (distribution instanceof Distribution.Single single) {
                 Distribution.Single merged = single.merge(placement);
                 inlined = merged != null && probes.size() == 1;

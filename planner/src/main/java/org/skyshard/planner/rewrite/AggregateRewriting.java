@@ -12,6 +12,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.PlannerOptions;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.ColumnOrigin;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Nullability;
@@ -20,6 +21,7 @@ import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 
 /** Rewrites the aggregates whose state would not fit one node, and answers plain counts from table statistics. */
@@ -89,7 +91,21 @@ final class AggregateRewriting {
     private boolean hasLargeDistinctState(Relation.Aggregate aggregate, Aggregation call) {
         double valueCount =
                 estimator.estimateGroups(aggregate.input(), Relations.concatenate(aggregate.keys(), call.arguments()));
-        return call.distinct() && valueCount * 4 * Long.BYTES > options.gatherBytes();
+        // An inner GROUP BY on a replicated table's columns becomes one on a small integer: see DimensionGrouping.
+        boolean readsDimension = !aggregate.keys().isEmpty()
+                && estimator.estimateBytes(aggregate.input()) > options.gatherBytes()
+                && aggregate.keys().stream().allMatch(key -> isReplicated(aggregate.input(), key));
+        return call.distinct() && (readsDimension || valueCount * 4 * Long.BYTES > options.gatherBytes());
+    }
+
+    private static boolean isReplicated(Relation relation, Scalar value) {
+        if (relation instanceof Relation.Project(var input, var assignments)) {
+            return isReplicated(input, Scalars.substitute(value, assignments));
+        }
+        return ChunkLocality.scansChunks(relation)
+                && Scalars.getColumns(value).stream()
+                        .map(column -> ColumnOrigin.find(relation, column))
+                        .allMatch(origin -> origin != null && !origin.isChunked());
     }
 
     private static Relation.Aggregate aggregateDistinct(

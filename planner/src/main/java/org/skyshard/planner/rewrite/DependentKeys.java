@@ -1,37 +1,31 @@
 package org.skyshard.planner.rewrite;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.skyshard.common.schema.TableKind;
 import org.skyshard.plan.AggregateFunction;
-import org.skyshard.plan.Function;
-import org.skyshard.plan.JoinType;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.FunctionalDependencies;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
-import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
-import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 
 /**
  * Replaces grouping keys that a partitioned table's ID determines by MIN of them, so that
- * {@code GROUP BY o.object_id, o.ra, o.dec} groups by one streaming key instead of hashing three.
+ * {@code GROUP BY o.object_id, o.ra, o.dec} groups by one streaming key instead of hashing three. A streaming
+ * aggregate reads such a MIN from one row of each group.
  */
 final class DependentKeys {
     private DependentKeys() {}
 
     static Relation.Aggregate rewrite(Relation.Aggregate aggregate) {
         Relation input = aggregate.input();
-        if (aggregate.keys().size() < 2 || aggregate.calls().isEmpty()) {
+        if (aggregate.keys().size() < 2) {
             return aggregate;
         }
         for (Column id : aggregate.keys()) {
             List<Column> dependents = aggregate.keys().stream()
-                    .filter(key -> key != id && determines(input, id, key))
+                    .filter(key -> key != id && FunctionalDependencies.determines(input, id, key))
                     .toList();
             // A NULL ID can stand for rows that different outer joins added, whose other columns differ.
             if (!dependents.isEmpty() && Nullability.isNeverNull(input, id)) {
@@ -46,39 +40,5 @@ final class DependentKeys {
             }
         }
         return aggregate;
-    }
-
-    /** Returns true if rows with the same non-NULL ID have the same value. */
-    private static boolean determines(Relation relation, Column id, Scalar value) {
-        List<Column> outputs = relation.getColumns();
-        if (!outputs.contains(id) || !Scalars.referencesOnly(value, outputs)) {
-            return false;
-        }
-        return switch (relation) {
-            case Relation.Scan(var table, var indexes, var _) ->
-                table.kind() == TableKind.PARTITIONED && Objects.equals(indexes.get(id), table.idColumn());
-            case Relation.Project(var input, var assignments) ->
-                assignments.get(id) instanceof Column inputId
-                        && determines(input, inputId, Scalars.substitute(value, assignments));
-            case Relation.Filter filter -> determines(filter.input(), id, value);
-            case Relation.Join join ->
-                findEqualColumns(join, id).stream()
-                        .anyMatch(equal ->
-                                determines(join.left(), equal, value) || determines(join.right(), equal, value));
-            default -> false;
-        };
-    }
-
-    private static List<Column> findEqualColumns(Relation.Join join, Column id) {
-        List<Column> columns = new ArrayList<>(List.of(id));
-        for (Scalar conjunct :
-                join.type() == JoinType.INNER ? Scalars.getConjuncts(join.condition()) : List.<Scalar>of()) {
-            Call equality = Scalars.matchCall(conjunct, Function.EQUAL);
-            int index = equality == null ? -1 : equality.arguments().indexOf(id);
-            if (equality != null && index >= 0 && equality.getArgument(1 - index) instanceof Column other) {
-                columns.add(other);
-            }
-        }
-        return columns;
     }
 }

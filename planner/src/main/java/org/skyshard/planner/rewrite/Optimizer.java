@@ -15,9 +15,11 @@ public final class Optimizer {
     private final Estimator estimator;
     private final PlannerOptions options;
     private final double overlapDegrees;
+    private final int workerCount;
     private boolean addedOperators;
 
-    public Optimizer(Estimator estimator, PlannerOptions options, double overlapDegrees) {
+    public Optimizer(Estimator estimator, PlannerOptions options, double overlapDegrees, int workerCount) {
+        this.workerCount = workerCount;
         this.estimator = estimator;
         this.options = options;
         this.overlapDegrees = overlapDegrees;
@@ -31,7 +33,9 @@ public final class Optimizer {
         relation = new DisjunctiveJoins(estimator, options).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
-        return Relations.select(addedOperators ? ColumnPruning.prune(reduced, required) : relation, columns);
+        relation = addedOperators ? ColumnPruning.prune(reduced, required) : relation;
+        Relation numbered = new DimensionGrouping(estimator, options, workerCount).rewrite(relation);
+        return Relations.select(numbered == relation ? relation : ColumnPruning.prune(numbered, required), columns);
     }
 
     /** Applies the rewrites that depend on the sizes after column pruning, bottom-up. */

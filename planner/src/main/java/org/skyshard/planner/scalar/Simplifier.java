@@ -116,7 +116,7 @@ public final class Simplifier {
         List<Scalar> arguments = new ArrayList<>();
         Scalar defaultValue = call.arguments().getLast();
         for (int index = 0; index + 1 < call.arguments().size(); index += 2) {
-            Scalar condition = call.getArgument(index);
+            Scalar condition = simplifyTruthTest(call.getArgument(index));
             if (condition.equals(Constant.TRUE)) {
                 defaultValue = call.getArgument(index + 1);
                 break;
@@ -127,6 +127,18 @@ public final class Simplifier {
         }
         arguments.add(defaultValue);
         return arguments.size() == 1 ? defaultValue : new Call(Function.CASE, call.type(), arguments);
+    }
+
+    /** Where NULL counts as FALSE, a CASE that is TRUE only in its first branch, as for IN, is that branch's condition. */
+    private static Scalar simplifyTruthTest(Scalar condition) {
+        Call choice = Scalars.matchCall(condition, Function.CASE);
+        return choice != null
+                        && choice.arguments().size() == 5
+                        && choice.getArgument(1).equals(Constant.TRUE)
+                        && choice.getArgument(3).equals(Constant.UNKNOWN)
+                        && choice.getArgument(4).equals(Constant.FALSE)
+                ? choice.getArgument(0)
+                : condition;
     }
 
     private static Scalar simplifyConnective(Function connective, List<Scalar> arguments) {

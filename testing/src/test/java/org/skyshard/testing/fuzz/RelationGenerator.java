@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableKind;
 import org.skyshard.testing.fuzz.Term.Kind;
 
 /** Generates FROM clauses: tables, derived tables, VALUES and joins. */
@@ -67,7 +68,7 @@ final class RelationGenerator {
 
     Source generateFrom(Choices parent, int depth) {
         Choices choices = parent.fork();
-        Source source = generateItem(choices, depth);
+        Source source = choices.pickChance(8) ? generateDimensionJoin(choices.fork()) : generateItem(choices, depth);
         for (int joinPercent : new int[] {45, 25, 15}) {
             Choices join = choices.fork();
             if (!join.pickChance(joinPercent)) {
@@ -110,8 +111,32 @@ final class RelationGenerator {
         if (alternative == 1 && choices.pickChance(50)) {
             return generateValues(choices);
         }
-        FuzzCatalog.Table table =
-                generator.catalog.getTables().get(choices.pickElement(List.of(0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5)));
+        return generateTable(
+                choices,
+                generator.catalog.getTables().get(choices.pickElement(List.of(0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5))));
+    }
+
+    /** Joins a child table to a replicated one, whose columns are repeated in the scope to make them frequent keys. */
+    private Source generateDimensionJoin(Choices choices) {
+        List<FuzzCatalog.Table> tables = generator.catalog.getTables();
+        Source dimension = generateTable(
+                choices,
+                choices.pickElement(tables.stream()
+                        .filter(table -> table.kind() == TableKind.REPLICATED)
+                        .toList()));
+        Source fact = generateTable(choices, tables.get(1));
+        Source joined = generateJoin(choices, fact, dimension);
+        if (joined.equals(fact)) {
+            return fact;
+        }
+        List<Term> terms = new ArrayList<>(joined.scope().terms());
+        Collections.nCopies(3, dimension.scope().terms()).forEach(terms::addAll);
+        return new Source(
+                joined.sql(),
+                new Scope(terms, joined.scope().uniqueKey(), joined.scope().rowCount(), true));
+    }
+
+    private Source generateTable(Choices choices, FuzzCatalog.Table table) {
         String alias = generator.createAlias();
         List<Term> terms = table.columns().stream()
                 .map(column -> createColumnTerm(column, alias))
