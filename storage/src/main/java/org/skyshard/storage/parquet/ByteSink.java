@@ -26,6 +26,13 @@ final class ByteSink extends ByteArrayOutputStream {
         count = length;
     }
 
+    /** Overwrites {@code length} bytes with the low bytes of {@code value}. */
+    void setBytes(int offset, int value, int length) {
+        for (int index = 0; index < length; index++) {
+            buf[offset + index] = (byte) (value >>> index * Byte.SIZE);
+        }
+    }
+
     void writeByte(int value) {
         int offset = allocate(1);
         buf[offset] = (byte) value;

@@ -1,5 +1,6 @@
 package org.skyshard.storage.parquet;
 
+import com.google.common.base.Preconditions;
 import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
@@ -31,10 +33,16 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.parquet.ColumnValues.WordRange;
 
-/** Chooses the encoding of each column chunk and writes its pages, uncompressed. Reusable, by one thread. */
+/** Chooses the encoding of each column chunk and writes its pages. Reusable, by one thread. */
 final class ColumnChunkWriter {
     /** Longer strings are left out of statistics, which would otherwise inflate the footer. */
     private static final int MAX_STATISTIC_LENGTH = 256;
+
+    /** Fewer values would not repay the frames' headers. */
+    private static final int MIN_SPLIT_VALUE_COUNT = 256;
+
+    /** Field 32767 of type binary, which Parquet reserves for extensions and other readers skip. */
+    private static final byte[] EXTENSION_FIELD = {8, (byte) 0xFE, (byte) 0xFF, 3};
 
     /** A column chunk that has been written. */
     record WrittenChunk(
@@ -53,6 +61,8 @@ final class ColumnChunkWriter {
     private final ByteSink body = new ByteSink();
     private final ByteSink header = new ByteSink();
     private final WordDictionary dictionary = new WordDictionary();
+    private @Nullable SplitPageEncoder splitEncoder;
+    private long savedBytes;
     private long[] words = new long[0];
     private long[] validity = new long[0];
 
@@ -60,6 +70,15 @@ final class ColumnChunkWriter {
     ColumnChunkWriter(CountingOutputStream output, int pageRowCount) {
         this.output = output;
         this.pageRowCount = pageRowCount;
+    }
+
+    /** Compresses the floating-point column chunks that get no dictionary. */
+    void enableCompression() {
+        Preconditions.checkArgument(
+                pageRowCount <= SplitPageEncoder.MAXIMUM_ROW_COUNT,
+                "pageRowCount=%s is too large to compress",
+                pageRowCount);
+        splitEncoder = new SplitPageEncoder();
     }
 
     WrittenChunk writeChunk(ColumnSchema column, ColumnVector vector, int rowCount) throws IOException {
@@ -74,6 +93,10 @@ final class ColumnChunkWriter {
         boolean coded = !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
                 && dictionary.tryBuild(words, valueCount);
         PageEntry dictionaryPage = coded ? writeDictionaryPage(values, valueCount) : PageEntry.ABSENT;
+        boolean isFloatingPoint = column.type() == DataType.REAL || column.type() == DataType.DOUBLE;
+        SplitPageEncoder encoder =
+                isFloatingPoint && !coded && valueCount >= MIN_SPLIT_VALUE_COUNT ? splitEncoder : null;
+        savedBytes = 0;
         List<PageEntry> pages = new ArrayList<>();
         List<PageLocation> locations = new ArrayList<>();
         List<@Nullable WordRange> ranges = new ArrayList<>();
@@ -84,11 +107,16 @@ final class ColumnChunkWriter {
             WordRange range = from == to ? null : values.findRange(words, from, to);
             body.reset();
             encodeLevels(firstRow, pageRows, to - from);
-            Encoding encoding = encodeValues(values, coded, from, to);
+            Encoding encoding = encoder != null ? Encoding.BYTE_STREAM_SPLIT : encodeValues(values, coded, from, to);
             long pageOffset = output.getCount();
             PageHeader pageHeader = new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
                     .setData_page_header(new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE));
-            pages.add(writePage(pageHeader, to - from, encoding, values, range));
+            if (encoder != null) {
+                compressPage(encoder, pageHeader, from, to, ParquetTypes.getWidth(column.type()));
+            } else {
+                encodeHeader(pageHeader, body);
+            }
+            pages.add(writePage(to - from, encoding, values, range));
             locations.add(new PageLocation(pageOffset, (int) (output.getCount() - pageOffset), firstRow));
             ranges.add(range);
             encodings.add(encoding);
@@ -99,9 +127,9 @@ final class ColumnChunkWriter {
                         ParquetTypes.getPhysicalType(column.type()),
                         List.copyOf(encodings),
                         List.of(column.name()),
-                        CompressionCodec.UNCOMPRESSED,
+                        encoder != null ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
                         rowCount,
-                        size,
+                        size + savedBytes,
                         size,
                         locations.getFirst().getOffset())
                 .setStatistics(createStatistics(values, ranges).setNull_count(rowCount - valueCount));
@@ -161,15 +189,36 @@ final class ColumnChunkWriter {
         values.writePlain(dictionary.getEntries(), 0, dictionary.getSize(), body);
         PageHeader pageHeader = new PageHeader(PageType.DICTIONARY_PAGE, body.size(), body.size())
                 .setDictionary_page_header(new DictionaryPageHeader(dictionary.getSize(), Encoding.PLAIN));
-        return writePage(pageHeader, dictionary.getSize(), Encoding.PLAIN, values, range);
+        encodeHeader(pageHeader, body);
+        return writePage(dictionary.getSize(), Encoding.PLAIN, values, range);
     }
 
-    private PageEntry writePage(
-            PageHeader pageHeader, int valueCount, Encoding encoding, ColumnValues values, @Nullable WordRange range)
-            throws IOException {
-
+    private void encodeHeader(PageHeader pageHeader, ByteSink contents) throws IOException {
         header.reset();
-        Util.writePageHeader(pageHeader.setCrc(Checksums.computeCrc32(body.getArray(), body.size())), header);
+        Util.writePageHeader(pageHeader.setCrc(Checksums.computeCrc32(contents.getArray(), contents.size())), header);
+    }
+
+    /** Replaces the levels in {@link #body} by the page as we read it: the end of its header, and then its frame. */
+    private void compressPage(SplitPageEncoder encoder, PageHeader pageHeader, int from, int to, int width)
+            throws IOException {
+        encoder.encodePage(body, words, from, to, width);
+        int plainBytes = body.size() + (to - from) * width;
+        savedBytes += plainBytes - encoder.frame.size();
+        encodeHeader(
+                pageHeader.setUncompressed_page_size(plainBytes).setCompressed_page_size(encoder.frame.size()),
+                encoder.frame);
+        // The extension goes before the header's stop byte.
+        header.truncate(header.size() - 1);
+        header.writeBytes(EXTENSION_FIELD);
+        header.writeVarint(encoder.alphabets.size());
+        body.reset();
+        encoder.alphabets.writeTo(body);
+        body.writeByte(0);
+        encoder.frame.writeTo(body);
+    }
+
+    private PageEntry writePage(int valueCount, Encoding encoding, ColumnValues values, @Nullable WordRange range)
+            throws IOException {
         header.writeTo(output);
         long offset = output.getCount();
         body.writeTo(output);

@@ -14,11 +14,11 @@ final class DecodeKernels {
 
     static final long NULL_LONG = 0x7FF8000000000000L;
 
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     /** Processors with 128-bit vectors have no expand instruction, and hold less than one group of 8 codes. */
-    private static final boolean VECTORIZED = BYTES.vectorBitSize() == 256 || BYTES.vectorBitSize() == 512;
+    static final boolean VECTORIZED = BYTES.vectorBitSize() == 256 || BYTES.vectorBitSize() == 512;
 
     private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 

@@ -100,11 +100,11 @@ final class PageCursor {
     }
 
     byte[] getPlainBytes() {
-        return entry.encoding() == Encoding.PLAIN ? body : decodedDeltas;
+        return entry.encoding() == Encoding.DELTA_BINARY_PACKED ? decodedDeltas : body;
     }
 
     int getPlainOffset() {
-        return entry.encoding() == Encoding.PLAIN ? valuesOffset : 0;
+        return entry.encoding() == Encoding.DELTA_BINARY_PACKED ? 0 : valuesOffset;
     }
 
     private ParquetTable getTable() {
@@ -118,7 +118,9 @@ final class PageCursor {
         endRow = firstRow;
         entry = directory.getPage(column, page);
         rowGroup = directory.findRowGroup(page);
-        body = getTable().readPage(column, rowGroup, entry, body);
+        body = entry.encoding() == Encoding.BYTE_STREAM_SPLIT
+                ? readSplitPage(ParquetTypes.getWidth(directory.getType(column)))
+                : getTable().readPage(column, rowGroup, entry, body);
         valuesOffset = Integer.BYTES + LittleEndian.getInt(body, 0);
         firstRow = directory.getFirstRow(page);
         endRow = directory.getFirstRow(page + 1);
@@ -135,6 +137,12 @@ final class PageCursor {
             decodedDeltas = LittleEndian.ensureCapacity(decodedDeltas, entry.valueCount() * Long.BYTES);
             DeltaEncoding.decode(body, valuesOffset, decodedDeltas);
         }
+    }
+
+    private byte[] readSplitPage(int width) {
+        SplitPageDecoder decoder = SplitPageDecoder.getThreadDecoder();
+        var _ = getTable().readPage(column, rowGroup, entry, decoder.prepareBuffer(entry, width));
+        return decoder.decodePage(entry, width, body);
     }
 
     private void loadValidity(int rowCount) {

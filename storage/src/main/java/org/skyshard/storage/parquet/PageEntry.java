@@ -5,7 +5,7 @@ import org.apache.parquet.format.Encoding;
 /**
  * One page in the page directory.
  *
- * @param offset of the page's body, after its Thrift header
+ * @param offset of the page's body, after its Thrift header; a BYTE_STREAM_SPLIT page starts at the alphabets in that header
  * @param checksum of the body; see {@link PageDirectory#computePageChecksum}
  * @param valueCount the non-NULL values of a data page, or the entries of a dictionary page
  * @param minimum converted to double; above {@code maximum} if there is no value. A dictionary page has a range only if its entries are the consecutive 32-bit integers of that range

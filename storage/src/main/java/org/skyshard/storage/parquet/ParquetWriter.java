@@ -31,7 +31,7 @@ import org.skyshard.storage.FileEntry;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 
 /**
- * Streams batches as uncompressed Parquet, buffering one row group. It never closes the stream, and without {@link
+ * Streams batches as Parquet, buffering one row group. It never closes the stream, and without {@link
  * #finish} the output has no footer, so no reader mistakes it for a whole file. For one thread.
  */
 public final class ParquetWriter {
@@ -46,7 +46,7 @@ public final class ParquetWriter {
      *
      * @param pageRowCount a multiple of 64
      * @param bufferBytes the rows in memory, before encoding; a row group, unless the writer has a temporary file
-     * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file
+     * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file, and compressed floating-point columns
      * @param rowCopy whether an indexed file also holds its rows in row-major order
      */
     public record Layout(int pageRowCount, int bufferBytes, boolean indexed, boolean rowCopy) {
@@ -97,6 +97,9 @@ public final class ParquetWriter {
         buffer = new BatchBuilder(types);
         rowCopyWriter = new RowCopyWriter(this.output, types, layout.pageRowCount);
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
+        if (layout.indexed) {
+            chunkWriter.enableCompression();
+        }
         this.output.write(MAGIC);
     }
 
