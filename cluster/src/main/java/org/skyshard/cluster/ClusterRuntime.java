@@ -150,6 +150,11 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
     }
 
     @Override
+    public void addDiskBoundService(BindableService service) {
+        server.addDiskBoundService(service);
+    }
+
+    @Override
     public Counters getCounters() {
         return counters;
     }

@@ -28,6 +28,9 @@ public interface NodeRuntime {
     /** Mounts a gRPC service, whose methods run on virtual threads. */
     void addService(BindableService service);
 
+    /** Mounts a gRPC service whose methods wait for the disk, on platform threads. */
+    void addDiskBoundService(BindableService service);
+
     /** Returns this node's counters, which include {@code cpu_nanos}, the CPU time of the process. */
     Counters getCounters();
 

@@ -37,7 +37,10 @@ public final class ReleaseFiles {
     /** A row group is one page of each column, so that a search is one read. */
     private static final Layout INDEX_LAYOUT = new Layout(1024, 0, true);
 
-    /** A partitioned table with more columns gets a row copy. */
+    /**
+     * A table with more columns is compressed and, if partitioned, gets a row copy. Narrow tables are more often cached, and
+     * compression would add a fifth to their decoding time (journal/split-floats.md).
+     */
     private static final int MAXIMUM_NARROW_COLUMN_COUNT = 32;
 
     /** Above this, pages are larger, which halves the page directory. */
@@ -86,7 +89,8 @@ public final class ReleaseFiles {
                 PARENT_LAYOUT.pageRowCount() * (columnCount > MAXIMUM_SMALL_PAGE_COLUMN_COUNT ? 2 : 1),
                 PARENT_LAYOUT.bufferBytes(),
                 true,
-                columnCount > MAXIMUM_NARROW_COLUMN_COUNT);
+                columnCount > MAXIMUM_NARROW_COLUMN_COUNT,
+                false);
     }
 
     static FileEntry writeFile(
@@ -98,7 +102,12 @@ public final class ReleaseFiles {
             try (OutputStream output =
                             new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum);
                     Closer closer = Closer.create()) {
-                ParquetWriter writer = new ParquetWriter(output, columns, Map.of(), layout);
+                ParquetWriter writer = new ParquetWriter(
+                        output,
+                        columns,
+                        Map.of(),
+                        layout.withCompression(layout.compressed() || columns.size() > MAXIMUM_NARROW_COLUMN_COUNT));
+
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
                     writer.setTemporaryFile(
                             closer.register(DiskFiles.openChannel(

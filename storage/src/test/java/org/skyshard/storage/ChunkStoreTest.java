@@ -116,7 +116,7 @@ class ChunkStoreTest {
                 ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK)) {
             assertThat(visit.getTable("star").getRowCount()).isGreaterThan(2000);
             visit.getTable("star").openColumn(1).read(1500, 1);
-            assertThat(visit.getBytesRead()).isBetween(5 * 1024L, 8 * 1024L);
+            assertThat(visit.getBytesRead()).isBetween(8192L, 8300L + 16 * 40);
             assertThat(store.openReplicatedTable(manifest, "field"))
                     .isSameAs(store.openReplicatedTable(manifest, "field"));
             assertThat(readColumn(store.openReplicatedTable(manifest, "field"), 3))

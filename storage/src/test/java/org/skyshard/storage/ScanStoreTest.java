@@ -182,7 +182,8 @@ class ScanStoreTest {
             executeScan(
                     store.getScanStore().openScan(manifest, 0, "parent", List.of(demand), SIZES),
                     (data, slice) -> verifySlice(data, slice.slice(), demand));
-            assertThat(store.getScanStore().getBytesRead()).isBetween(16_384L, 16_600L);
+            // Two compressed pages.
+            assertThat(store.getScanStore().getBytesRead()).isBetween(2600L, 2900L);
         }
     }
 

@@ -66,7 +66,7 @@ public final class WorkerNode implements AutoCloseable {
     public void start() {
         runtime.addService(taskService);
         runtime.addService(ingest);
-        runtime.addService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
+        runtime.addDiskBoundService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
     }
 
     @Override

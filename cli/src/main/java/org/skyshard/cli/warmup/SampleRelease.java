@@ -78,6 +78,7 @@ final class SampleRelease {
 
         List<TableSchema> tables = List.of(PARENT, CHILD, DIMENSION);
         ChunkWriter chunk = new ChunkWriter(root, DIRECTORY, tables, 0, CELL_ORDER, CELL);
+        chunk.compressAllTables();
         chunk.writeTable(PARENT.name(), toSource(parents));
         chunk.writeChildren(CHILD.name(), childOffsets, toSource(children));
         ManifestBuilder manifest = new ManifestBuilder(DIRECTORY, DIRECTORY, OVERLAP_DEGREES, 1, tables);

@@ -46,14 +46,19 @@ public final class ParquetWriter {
      *
      * @param pageRowCount a multiple of 64
      * @param bufferBytes the rows in memory, before encoding; a row group, unless the writer has a temporary file
-     * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file, and compressed floating-point columns
+     * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file
      * @param rowCopy whether an indexed file also holds its rows in row-major order
+     * @param compressed whether floating-point columns without a dictionary are compressed
      */
-    public record Layout(int pageRowCount, int bufferBytes, boolean indexed, boolean rowCopy) {
+    public record Layout(int pageRowCount, int bufferBytes, boolean indexed, boolean rowCopy, boolean compressed) {
         public static final Layout RESULT = new Layout(16_384, 16 << 20, false);
 
         public Layout(int pageRowCount, int bufferBytes, boolean indexed) {
-            this(pageRowCount, bufferBytes, indexed, false);
+            this(pageRowCount, bufferBytes, indexed, false, false);
+        }
+
+        public Layout withCompression(boolean enabled) {
+            return new Layout(pageRowCount, bufferBytes, indexed, rowCopy, enabled);
         }
     }
 
@@ -97,7 +102,8 @@ public final class ParquetWriter {
         buffer = new BatchBuilder(types);
         rowCopyWriter = new RowCopyWriter(this.output, types, layout.pageRowCount);
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
-        if (layout.indexed) {
+
+        if (layout.compressed) {
             chunkWriter.enableCompression();
         }
         this.output.write(MAGIC);

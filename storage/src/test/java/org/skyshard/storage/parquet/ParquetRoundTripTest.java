@@ -342,9 +342,11 @@ class ParquetRoundTripTest {
 
     /** The buffer holds 3 pages, and a row group 3 buffers. */
     private FileEntry.Builder writeIndexed(Table table, OutputStream output, Random random) throws IOException {
-        ParquetWriter writer = new ParquetWriter(output, table.columns, Map.of(), new Layout(320, 2 << 20, true, true));
+        ParquetWriter writer =
+                new ParquetWriter(output, table.columns, Map.of(), new Layout(320, 2 << 20, true, true, true));
         try (FileChannel spill = FileChannel.open(
                 Files.createTempFile(directory, "spill", ""), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+
             writer.setTemporaryFile(spill, 2500);
             for (int row = 0; row < table.rows.rowCount(); ) {
                 int count = Math.min(table.rows.rowCount() - row, random.nextInt(900));
