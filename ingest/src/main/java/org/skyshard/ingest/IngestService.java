@@ -63,7 +63,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         long memoryBytes = runtime.getConfiguration().memoryBytes();
         int threadCount = Math.clamp(
                 memoryBytes / MINIMUM_UNIT_BYTES, 1, runtime.getConfiguration().coreCount());
-        store = new UnitStore(runtime.getFileStore(), runtime.getCounters());
+        store = new UnitStore(runtime.getFileStore());
         runner = new UnitRunner(runtime, store, threadCount, (long) (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
         // Half of these threads wait for the disk or for their turn to compute.
         units = new RunningUnits(runner, ExecutionThreads.createBulkPool("ingest", 2 * threadCount));

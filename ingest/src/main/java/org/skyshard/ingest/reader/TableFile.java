@@ -88,6 +88,12 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
         }
     }
 
+    /** This text is part of the fingerprint of a stored load. */
+    @Override
+    public String toString() {
+        return "TableFile[path=" + path + ", name=" + name + "]";
+    }
+
     public SkyshardException createError(String problem) {
         return new SkyshardException(ErrorCode.INVALID_INPUT, name + ": " + problem);
     }

@@ -26,7 +26,7 @@ import org.skyshard.common.vector.Vectors;
  * numeric column there follow a NULL bitmap if the tag says so, a bit width and a shift (1 byte each), the least value,
  * and the bit-packed differences of the non-NULL values from it. The other columns follow as one {@link BatchCodec} batch.
  */
-final class BlockCodec {
+public final class BlockCodec {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int INT = 0;
     private static final int FLOAT = 1;
@@ -63,7 +63,7 @@ final class BlockCodec {
     }
 
     /** Requires bytes whose checksum has been verified. */
-    static Batch decode(byte[] bytes) {
+    public static Batch decode(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         long[] values = new long[input.getInt()];
         @Nullable ColumnVector[] numeric = new ColumnVector[input.getInt()];

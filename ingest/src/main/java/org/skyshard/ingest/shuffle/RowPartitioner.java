@@ -84,6 +84,10 @@ public final class RowPartitioner implements AutoCloseable {
             try (UnitFile file = new UnitFile(spillPaths.get(spill))) {
                 for (int bucket = spill; bucket < bucketWidth; bucket += SPILL_FILE_COUNT) {
                     readBucket(file, bucket);
+                    // A flush in the middle of the next bucket would cut each of its partitions in two.
+                    if (bufferedBytes > bufferBytes / 2) {
+                        writeBuffer();
+                    }
                 }
             }
             Files.delete(spillPaths.get(spill));

@@ -7,9 +7,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Counters;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -30,11 +28,9 @@ public final class UnitStore {
     private static final int PAGE_BYTES = 1 << 20;
 
     private final FileStore files;
-    private final LongAdder readCount;
 
-    public UnitStore(FileStore files, Counters counters) {
+    public UnitStore(FileStore files) {
         this.files = files;
-        readCount = counters.getCounter("ingest_shuffle_reads");
     }
 
     public static String getPrefix(String release) {
@@ -81,9 +77,9 @@ public final class UnitStore {
                         return response.setNextIndex(index).setNextSlot(slot).build();
                     }
                     UnitFile.Entry entry = file.readEntry(slot);
-                    readCount.increment();
+
                     if (entry.length() > 0) {
-                        readCount.increment();
+
                         response.addBlocks(Block.newBuilder()
                                 .setUnitIndex(index)
                                 .setRows(UnsafeByteOperations.unsafeWrap(file.readData(entry)))

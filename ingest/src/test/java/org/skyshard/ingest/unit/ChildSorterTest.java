@@ -1,0 +1,73 @@
+package org.skyshard.ingest.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.MemoryBudget;
+import org.skyshard.ingest.InputSplits;
+import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.storage.TableEntries;
+
+class ChildSorterTest {
+    private static final int PARENT_COUNT = 300;
+
+    /** The limits give a sort that spills at once, one that overflows midway, and one in memory. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100_000, 1 << 30})
+    void ordersByParentAndThenByInput(long memoryBytes, @TempDir Path directory) throws IOException {
+        List<ColumnSchema> columns = List.of(
+                new ColumnSchema("parent", DataType.INTEGER),
+                new ColumnSchema("serial", DataType.INTEGER),
+                new ColumnSchema("a", DataType.VARCHAR),
+                new ColumnSchema("b", DataType.VARCHAR),
+                new ColumnSchema("n", DataType.BIGINT),
+                new ColumnSchema("m", DataType.BIGINT));
+        TableSchema table = TableEntries.toSchema(InputSplits.toEntry(columns));
+        SplittableRandom random = new SplittableRandom(1);
+        List<List<Object>> expected = new ArrayList<>();
+        int[] offsets = new int[PARENT_COUNT + 1];
+        try (UnitResources resources =
+                        new UnitResources(new MemoryBudget(memoryBytes, null), new LocalFileStore(directory, 0));
+                ChildSorter sorter = new ChildSorter(table, resources)) {
+            for (int block : new int[] {4, 5, 0, 1, 8, 9, 2, 3, 6, 7}) {
+                List<List<Object>> values = IntStream.range(1000 * block, 1000 * block + 1000)
+                        .mapToObj(serial -> Arrays.<Object>asList(
+                                random.nextInt(PARENT_COUNT),
+                                serial,
+                                "a" + serial,
+                                "b" + serial % 7,
+                                serial % 3 == 0 ? null : (long) serial,
+                                (long) serial))
+                        .toList();
+                values.forEach(row -> offsets[(int) row.getFirst() + 1]++);
+                expected.addAll(values);
+                Batch rows = Batches.fromRows(ColumnTypes.getTypes(columns), values);
+                sorter.add(block / 2, rows, (IntColumn) rows.getColumn(0));
+            }
+            Arrays.parallelPrefix(offsets, Integer::sum);
+            expected.sort(Comparator.comparingInt((List<Object> row) -> (int) row.getFirst())
+                    .thenComparingInt(row -> (int) row.get(1)));
+            assertThat(Batches.readAll(sorter.finish(offsets)).stream()
+                            .flatMap(batch -> Batches.toRows(batch).stream())
+                            .toList())
+                    .isEqualTo(expected);
+        }
+    }
+}
