@@ -47,7 +47,10 @@ final class CsvHeaderDetector {
     /** Whether the first row is neither indented nor followed by a comment. */
     private final boolean hasPlainFirstRow;
 
-    private CsvHeaderDetector(String text, long lineOffset, Delimiter delimiter) {
+    private final boolean hasCsvExtension;
+
+    private CsvHeaderDetector(TableFile file, String text, long lineOffset, Delimiter delimiter) {
+        hasCsvExtension = file.name().matches("(?i).*\\.[ct]sv(\\.gz)?");
         this.delimiter = delimiter;
         this.lineOffset = lineOffset;
         sample = new CsvSample(text, delimiter);
@@ -65,7 +68,7 @@ final class CsvHeaderDetector {
             throw file.createError("the file holds NUL bytes, and is not Parquet, FITS or VOTable");
         }
         Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES)).stream()
-                .map(delimiter -> new CsvHeaderDetector(text, lineOffset, delimiter).findCandidate(comments))
+                .map(delimiter -> new CsvHeaderDetector(file, text, lineOffset, delimiter).findCandidate(comments))
                 .filter(Objects::nonNull)
                 .max(RANKING)
                 .orElseThrow(() -> file.createError("the file has no header with column names"));
@@ -237,7 +240,7 @@ final class CsvHeaderDetector {
                         .flatMap(row -> row.fields().stream().skip(1))
                         .anyMatch(field -> field.contains(".") && TextValues.isNumber(field));
         return candidate.problem() == null
-                ? isRectangular || hasMeasurements
+                ? isRectangular && !hasCsvExtension || hasMeasurements
                 : isRectangular && lineOffset == 0
                         || hasMeasurements && (rows.getFirst().fields().size() > 1 || !hasPlainFirstRow);
     }

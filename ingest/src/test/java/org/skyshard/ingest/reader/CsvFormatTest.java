@@ -256,6 +256,13 @@ class CsvFormatTest {
         assertThat(rows).isEqualTo(expected);
     }
 
+    @Test
+    void keepsTheSpacesOfASingleColumnInACsvFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("hosts.csv"), "host galaxy\nNGC 224\nNGC 598\n");
+        assertThat(getRows(TableFiles.readTable(file, "hosts.csv", Long.MAX_VALUE)))
+                .containsExactly(List.of("NGC 224"), List.of("NGC 598"));
+    }
+
     private TableFiles.Table readTable(byte[] bytes) throws IOException {
         return TableFiles.readTable(Files.write(directory.resolve("t"), bytes), "t", Long.MAX_VALUE);
     }
