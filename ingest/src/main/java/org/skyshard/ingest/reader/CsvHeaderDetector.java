@@ -221,6 +221,13 @@ final class CsvHeaderDetector {
                 || TWO_WORD_NAME.matcher(line).matches()) {
             return false;
         }
+        boolean hasMeasurements = sample.getTypedColumnCount() > 1
+                || rows.stream()
+                        .flatMap(row -> row.fields().stream().skip(1))
+                        .anyMatch(field -> field.contains(".") && TextValues.isNumber(field));
+        if (hasCsvExtension && !hasMeasurements && names.lineNumber() > lineOffset) {
+            return false;
+        }
         boolean isRectangular = candidate.matchingRowCount() == rows.size();
         if (delimiter == Delimiter.SINGLE_SPACE) {
             return isRectangular
@@ -235,12 +242,8 @@ final class CsvHeaderDetector {
         if (names.lineNumber() <= lineOffset) {
             return true;
         }
-        boolean hasMeasurements = sample.getTypedColumnCount() > 1
-                || rows.stream()
-                        .flatMap(row -> row.fields().stream().skip(1))
-                        .anyMatch(field -> field.contains(".") && TextValues.isNumber(field));
         return candidate.problem() == null
-                ? isRectangular && !hasCsvExtension || hasMeasurements
+                ? isRectangular || hasMeasurements
                 : isRectangular && lineOffset == 0
                         || hasMeasurements && (rows.getFirst().fields().size() > 1 || !hasPlainFirstRow);
     }
