@@ -30,6 +30,7 @@ public final class ScanSchedule {
     private final List<Visit> visits = new ArrayList<>();
 
     private final ReadAhead readAhead;
+    private final ReadOrder readOrder = new ReadOrder();
     private final Queue<Step> cleanupSteps = new ArrayDeque<>();
     private int preparingStepCount;
     /** The virtual time of each set of scan threads. */
@@ -162,6 +163,7 @@ public final class ScanSchedule {
         visit.planning = false;
         if (!visit.aborted) {
             visit.queuedReadCount += readCount;
+            visit.bytesPerRead = bufferBytes / Math.max(1, readCount);
             visit.convoy.recordSegment(readCount > 0);
         }
         finishStep(segment);
@@ -200,7 +202,7 @@ public final class ScanSchedule {
     }
 
     private @Nullable Step pollRead(long nanos) {
-        Visit visit = Priorities.selectFirst(visits, each -> each.queuedReadCount > 0, each -> each.priority);
+        Visit visit = readOrder.selectVisit(visits);
         if (visit == null) {
             return null;
         }

@@ -28,6 +28,8 @@ public final class Visit {
     int startedSegmentCount;
     int releasedSegmentCount;
     int queuedReadCount;
+    /** The mean size of the reads of the last planned segment; 0 if they need no buffers. */
+    long bytesPerRead;
     long executionNanos;
 
     Visit(Convoy convoy, ConvoyPolicy.Proposal proposal) {
@@ -41,6 +43,10 @@ public final class Visit {
 
     public ConvoyKey getKey() {
         return convoy.key;
+    }
+
+    boolean hasSmallReads() {
+        return bytesPerRead > 0 && bytesPerRead < ReadOrder.BALANCED_READ_BYTES;
     }
 
     boolean canPlanSegment() {

@@ -17,6 +17,7 @@ final class SimulatedWorker {
 
     private static final ScanSizes SIZES = new ScanSizes(LIMITS.bufferBytes(), LIMITS.threadCount());
     private static final double NANOS_PER_READ = 1e9 / 3000;
+    private static final double BURST_NANOS = 20e6;
     private static final double READ_BYTES = 896 << 10;
 
     record Column(String name, double getBytesPerChunk, double getMissRate) implements ColumnCost {}
@@ -58,6 +59,8 @@ final class SimulatedWorker {
     private final int[] busyThreadCounts = new int[2];
     private final double[] chunkSizes;
     private double diskFreeNanos;
+    private double operationLimitNanos;
+    private double byteLimitNanos;
     private boolean timerPending;
 
     /** @param chunkSizes each chunk's size relative to the average */
@@ -114,11 +117,15 @@ final class SimulatedWorker {
             case Step.Read(Segment segment, int _) -> {
                 VisitState state = visits.get(segment.visit);
                 double byteCount = state.diskBytes / state.readCount;
-                double nanos = Math.max(NANOS_PER_READ, byteCount * NANOS_PER_BYTE);
                 readBytes += byteCount;
-                diskNanos += nanos;
-                diskFreeNanos = Math.max(diskFreeNanos, (double) simulation.getNanos()) + nanos;
-                double latencyNanos = simulation.random.nextDouble(1e6);
+double startNanos = Math.max(diskFreeNanos, (double) simulation.getNanos());
+// Both limits are token buckets.
+double refillNanos = startNanos - BURST_NANOS;
+operationLimitNanos = Math.max(operationLimitNanos, refillNanos) + NANOS_PER_READ;
+byteLimitNanos = Math.max(byteLimitNanos, refillNanos) + byteCount * NANOS_PER_BYTE;
+diskFreeNanos = Math.max(startNanos, Math.max(operationLimitNanos, byteLimitNanos));
+diskNanos += diskFreeNanos - startNanos;
+double latencyNanos = simulation.random.nextDouble(1e6);
                 finishAfter(segment, diskFreeNanos - simulation.getNanos() + latencyNanos, releaseThread, () -> {
                     state.finishedReadCounts[segment.index]++;
                     schedule.finishRead(segment, (long) byteCount);
