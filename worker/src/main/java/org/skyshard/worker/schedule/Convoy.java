@@ -39,6 +39,8 @@ final class Convoy {
     /** The policy's choice, until the pending chunks or the weights change. */
     ConvoyPolicy.@Nullable Proposal proposal;
 
+    double proposalPriority;
+
     private final int threadCount;
     private final OutlierDetector outliers;
     private final long creationNanos;

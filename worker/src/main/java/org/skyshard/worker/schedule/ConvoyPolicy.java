@@ -1,5 +1,6 @@
 package org.skyshard.worker.schedule;
 
+import com.google.common.math.Quantiles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,14 +26,15 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
 
     /** @param nanos the visit's time on the disk or on the scan threads, whichever is longer */
     record Proposal(
-            int chunk, List<ScanRequest> riders, int columnCount, double nanos, double priority, double score) {}
+            int chunk, List<ScanRequest> riders, int columnCount, double nanos, double score) {}
 
     /** The convoy must have a request. */
     Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
         List<ScanRequest> requests = convoy.requests;
-        double[] weights = requests.stream()
-                .mapToDouble(request -> computeWeight(request, disk, nanos))
-                .toArray();
+        // If all requests have waited long, serving the oldest by themselves would make all wait longer still.
+        double medianSlowdown = Quantiles.median().computeInPlace(requests.stream().mapToDouble(request -> computeSlowdown(request, disk, nanos)).toArray());
+        double toleratedSlowdown = Math.max(agingSlowdown, 3 * medianSlowdown);
+        double[] weights = requests.stream().mapToDouble(request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown)).toArray();
         return IntStream.range(0, weights.length)
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> -weights[index]))
@@ -44,18 +46,22 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
                 .orElseThrow();
     }
 
-    double computePriority(Visit visit, DiskModel disk, long nanos) {
+    /** Returns the weight that the proposed visit serves for each nanosecond. */
+    double computePriority(Proposal proposal, DiskModel disk, long nanos) {
         double weight = 0;
-        for (ScanRequest rider : visit.riders) {
-            weight += rider.isCancelled() ? 0 : computeWeight(rider, disk, nanos);
+        for (ScanRequest rider : proposal.riders) {
+            weight += rider.isCancelled() ? 0 : computeWeight(rider, computeSlowdown(rider, disk, nanos) / agingSlowdown);
         }
-        return weight / visit.estimatedNanos;
+        return weight / proposal.nanos;
+    }
+
+    /** Returns the request's age, relative to the time that reading its columns takes. */
+    private static double computeSlowdown(ScanRequest request, DiskModel disk, long nanos) {
+        return (nanos - request.startNanos) / (MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk));
     }
 
     /** Returns the value of one chunk to the request. Without aging and progress, all its chunks are worth 1 together. */
-    private double computeWeight(ScanRequest request, DiskModel disk, long nanos) {
-        double aloneNanos = MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk);
-        double age = (nanos - request.startNanos) / (agingSlowdown * aloneNanos);
+    private double computeWeight(ScanRequest request, double age) {
         double progress = (double) request.totalChunkCount / request.unfinishedChunkCount;
         return (1 + Math.pow(age, AGING_EXPONENT)) * Math.pow(progress, progressExponent) / request.totalChunkCount;
     }
@@ -76,7 +82,7 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
             double weight = riders.sumWeights();
             double score = weight / Math.pow(nanos, costExponent);
             if (best == null || score > best.score) {
-                best = new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), nanos, weight / nanos, score);
+                best = new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), nanos, score);
             }
             // Once the processors limit a visit, removing a rider saves nothing and repeats shared work later.
             diskBound = diskNanos > processorNanos;

@@ -1,5 +1,6 @@
 package org.skyshard.worker.schedule;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +100,7 @@ public final class ScanSchedule {
             diskNanos += convoy.estimateDiskBacklogNanos(disk);
         }
         for (Visit visit : visits) {
-            diskNanos += visit.convoy.isCached() ? 0 : visit.estimatedNanos / 2;
+            diskNanos += visit.convoy.isCached() ? 0 : visit.proposal.nanos() / 2;
         }
         return Math.round(Math.max(processorNanos, diskNanos));
     }
@@ -109,7 +110,7 @@ public final class ScanSchedule {
         long nanos = clock.getAsLong();
         if (nanos - agingNanos > AGING_INTERVAL_NANOS) {
             agingNanos = nanos;
-            visits.forEach(visit -> visit.priority = policy.computePriority(visit, disk, nanos));
+            visits.forEach(visit -> visit.priority = policy.computePriority(visit.proposal, disk, nanos));
             convoys.getAll().forEach(convoy -> convoy.proposal = null);
         }
         Step read = disk.getRunningReadCount() < limits.readCount() ? pollRead(nanos) : null;
@@ -249,7 +250,8 @@ public final class ScanSchedule {
         }
         for (Convoy convoy : convoys.getAll()) {
             if (!convoy.isCached() && convoy.canBeginVisit(nanos) && convoy.needsSegments()) {
-                candidates.add(new Candidate(convoy, null, getProposal(convoy).priority()));
+                updateProposal(convoy);
+candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
             }
         }
         return candidates;
@@ -277,15 +279,16 @@ public final class ScanSchedule {
                 visits, visit -> visit.convoy.equals(convoy) && visit.canPlanSegment(), visit -> visit.priority);
     }
 
-    private ConvoyPolicy.Proposal getProposal(Convoy convoy) {
+    private void updateProposal(Convoy convoy) {
         if (convoy.proposal == null) {
             convoy.proposal = policy.proposeVisit(convoy, disk, clock.getAsLong());
+convoy.proposalPriority = policy.computePriority(convoy.proposal, disk, clock.getAsLong());
         }
-        return convoy.proposal;
     }
 
     private Step beginVisit(Convoy convoy) {
-        Visit visit = new Visit(convoy, getProposal(convoy));
+        updateProposal(convoy);
+Visit visit = new Visit(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
         convoy.beginVisit(visit);
         visits.add(visit);
         preparingStepCount++;

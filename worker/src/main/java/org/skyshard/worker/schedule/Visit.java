@@ -11,7 +11,7 @@ public final class Visit {
     public final List<ScanRequest> riders;
 
     final Convoy convoy;
-    final double estimatedNanos;
+    final ConvoyPolicy.Proposal proposal;
     final int estimatedReadsPerSegment;
     /** Segments become ready in order, because one may use bytes that its predecessor read. */
     final Queue<Segment> loadingSegments = new ArrayDeque<>();
@@ -32,13 +32,13 @@ public final class Visit {
     long bytesPerRead;
     long executionNanos;
 
-    Visit(Convoy convoy, ConvoyPolicy.Proposal proposal) {
+    Visit(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {
         this.convoy = convoy;
         chunk = proposal.chunk();
         riders = proposal.riders();
-        estimatedNanos = proposal.nanos();
+        this.proposal = proposal;
         estimatedReadsPerSegment = Math.max(2, proposal.columnCount());
-        priority = proposal.priority();
+        this.priority = priority;
     }
 
     public ConvoyKey getKey() {

@@ -108,6 +108,21 @@ class ScanScheduleTest {
     }
 
     @Test
+    void keepsSharingWhenAllScansHaveAged() {
+        SimulatedWorker worker = createWorker(simulation, 10);
+        List<Column> columns = createColumns(300, 5e6);
+        Random random = simulation.random;
+        double passNanos = 10 * 300 * 5e6 * NANOS_PER_BYTE;
+        for (int count = 0; count < 1500; count++) {
+            List<Column> used = random.ints(0, columns.size()).distinct().limit(3).mapToObj(columns::get).toList();
+            simulation.runAfter(random.nextDouble(5 * passNanos), () -> worker.addRequest(KEY, used, RoaringBitmap.bitmapOfRange(0, 10), 1e6));
+        }
+        simulation.runUntilIdle();
+        // Without sharing, the scans take 15 passes.
+        assertThat((double) simulation.getNanos() / passNanos).isLessThan(6.5);
+    }
+
+    @Test
     void sharesReadsAndKeepsTheDisksBusyOnTheSurveyDay() {
         SurveyDaySimulation.Result result = SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, 240, false);
         assertThat(result.diskUtilization()).isGreaterThan(0.9);
