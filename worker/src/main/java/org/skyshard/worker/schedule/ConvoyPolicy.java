@@ -15,26 +15,37 @@ import java.util.stream.IntStream;
  * @param agingSlowdown the multiple of its time alone at which a request's weight has doubled
  */
 public record ConvoyPolicy(double costExponent, double progressExponent, double agingSlowdown) {
-    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(0.5, 0.5, 40);
+    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(0.7, 0.5, 40);
 
     /** Aging is steep, so that it costs no sharing before it is due, and overcomes any priority soon afterwards. */
     private static final int AGING_EXPONENT = 10;
+
+    /** Above 1, since the scans that follow short ones can then still share the reads of long ones. */
+    private static final double PRIORITY_EXPONENT = 1.5;
+
+    /** The excluded requests may repeat a partial visit's reads, so it must cost a small share of one with all riders. */
+    private static final double MAXIMUM_PARTIAL_SHARE = 0.22;
 
     private static final int MAXIMUM_CANDIDATE_COUNT = 12;
     /** Planning, dispatch and delivery take about this long, however little a scan reads. */
     private static final double MINIMUM_SCAN_NANOS = 100e6;
 
     /** @param nanos the visit's time on the disk or on the scan threads, whichever is longer */
-    record Proposal(
-            int chunk, List<ScanRequest> riders, int columnCount, double nanos, double score) {}
+    record Proposal(int chunk, List<ScanRequest> riders, int columnCount, double nanos, double score) {}
 
     /** The convoy must have a request. */
     Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
         List<ScanRequest> requests = convoy.requests;
         // If all requests have waited long, serving the oldest by themselves would make all wait longer still.
-        double medianSlowdown = Quantiles.median().computeInPlace(requests.stream().mapToDouble(request -> computeSlowdown(request, disk, nanos)).toArray());
+        double medianSlowdown = Quantiles.median()
+                .computeInPlace(requests.stream()
+                        .mapToDouble(request -> computeSlowdown(request, disk, nanos))
+                        .toArray());
         double toleratedSlowdown = Math.max(agingSlowdown, 3 * medianSlowdown);
-        double[] weights = requests.stream().mapToDouble(request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown)).toArray();
+        double[] weights = requests.stream()
+                .mapToDouble(
+                        request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown))
+                .toArray();
         return IntStream.range(0, weights.length)
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> -weights[index]))
@@ -46,18 +57,20 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
                 .orElseThrow();
     }
 
-    /** Returns the weight that the proposed visit serves for each nanosecond. */
+    /** Returns the weight that the proposed visit serves, relative to its time. */
     double computePriority(Proposal proposal, DiskModel disk, long nanos) {
         double weight = 0;
         for (ScanRequest rider : proposal.riders) {
-            weight += rider.isCancelled() ? 0 : computeWeight(rider, computeSlowdown(rider, disk, nanos) / agingSlowdown);
+            weight +=
+                    rider.isCancelled() ? 0 : computeWeight(rider, computeSlowdown(rider, disk, nanos) / agingSlowdown);
         }
-        return weight / proposal.nanos;
+        return weight / Math.pow(proposal.nanos, PRIORITY_EXPONENT);
     }
 
     /** Returns the request's age, relative to the time that reading its columns takes. */
     private static double computeSlowdown(ScanRequest request, DiskModel disk, long nanos) {
-        return (nanos - request.startNanos) / (MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk));
+        return (nanos - request.startNanos)
+                / (MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk));
     }
 
     /** Returns the value of one chunk to the request. Without aging and progress, all its chunks are worth 1 together. */
@@ -73,6 +86,7 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
                 riders.addRider(convoy.requests.get(index), weights[index]);
             }
         }
+        double completeNanos = riders.sumDiskNanos();
         Proposal best = null;
         boolean diskBound;
         do {
@@ -81,7 +95,7 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
             double nanos = Math.max(diskNanos, processorNanos);
             double weight = riders.sumWeights();
             double score = weight / Math.pow(nanos, costExponent);
-            if (best == null || score > best.score) {
+            if (best == null || score > best.score && diskNanos <= MAXIMUM_PARTIAL_SHARE * completeNanos) {
                 best = new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), nanos, score);
             }
             // Once the processors limit a visit, removing a rider saves nothing and repeats shared work later.

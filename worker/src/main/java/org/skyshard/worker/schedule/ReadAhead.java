@@ -50,7 +50,8 @@ final class ReadAhead {
     boolean needsReads(double priority, boolean opensVisit) {
         long readCount = 0;
         for (Visit visit : visits) {
-            if (Priorities.preempts(priority, visit.priority) || visit.hasSmallReads() && Priorities.preempts(visit.priority, priority)) {
+            if (Priorities.preempts(priority, visit.priority)
+                    || visit.hasSmallReads() && Priorities.preempts(visit.priority, priority)) {
                 continue;
             }
             readCount += visit.queuedReadCount;

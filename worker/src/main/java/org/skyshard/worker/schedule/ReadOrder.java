@@ -19,7 +19,10 @@ final class ReadOrder {
         if (urgent == null || !urgent.hasSmallReads()) {
             return urgent;
         }
-        Visit large = Priorities.selectFirst(visits, visit -> visit.queuedReadCount > 0 && visit.bytesPerRead > BALANCED_READ_BYTES, visit -> visit.priority);
+        Visit large = Priorities.selectFirst(
+                visits,
+                visit -> visit.queuedReadCount > 0 && visit.bytesPerRead > BALANCED_READ_BYTES,
+                visit -> visit.priority);
         if (large == null) {
             return urgent;
         }

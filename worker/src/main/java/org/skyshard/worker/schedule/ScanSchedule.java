@@ -1,9 +1,9 @@
 package org.skyshard.worker.schedule;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -251,7 +251,7 @@ public final class ScanSchedule {
         for (Convoy convoy : convoys.getAll()) {
             if (!convoy.isCached() && convoy.canBeginVisit(nanos) && convoy.needsSegments()) {
                 updateProposal(convoy);
-candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
+                candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
             }
         }
         return candidates;
@@ -282,13 +282,13 @@ candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
     private void updateProposal(Convoy convoy) {
         if (convoy.proposal == null) {
             convoy.proposal = policy.proposeVisit(convoy, disk, clock.getAsLong());
-convoy.proposalPriority = policy.computePriority(convoy.proposal, disk, clock.getAsLong());
+            convoy.proposalPriority = policy.computePriority(convoy.proposal, disk, clock.getAsLong());
         }
     }
 
     private Step beginVisit(Convoy convoy) {
         updateProposal(convoy);
-Visit visit = new Visit(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
+        Visit visit = new Visit(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
         convoy.beginVisit(visit);
         visits.add(visit);
         preparingStepCount++;

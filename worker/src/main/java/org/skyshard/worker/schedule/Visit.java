@@ -30,6 +30,7 @@ public final class Visit {
     int queuedReadCount;
     /** The mean size of the reads of the last planned segment; 0 if they need no buffers. */
     long bytesPerRead;
+
     long executionNanos;
 
     Visit(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {

@@ -114,8 +114,14 @@ class ScanScheduleTest {
         Random random = simulation.random;
         double passNanos = 10 * 300 * 5e6 * NANOS_PER_BYTE;
         for (int count = 0; count < 1500; count++) {
-            List<Column> used = random.ints(0, columns.size()).distinct().limit(3).mapToObj(columns::get).toList();
-            simulation.runAfter(random.nextDouble(5 * passNanos), () -> worker.addRequest(KEY, used, RoaringBitmap.bitmapOfRange(0, 10), 1e6));
+            List<Column> used = random.ints(0, columns.size())
+                    .distinct()
+                    .limit(3)
+                    .mapToObj(columns::get)
+                    .toList();
+            simulation.runAfter(
+                    random.nextDouble(5 * passNanos),
+                    () -> worker.addRequest(KEY, used, RoaringBitmap.bitmapOfRange(0, 10), 1e6));
         }
         simulation.runUntilIdle();
         // Without sharing, the scans take 15 passes.
@@ -124,7 +130,8 @@ class ScanScheduleTest {
 
     @Test
     void sharesReadsAndKeepsTheDisksBusyOnTheSurveyDay() {
-        SurveyDaySimulation.Result result = SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, 240, false);
+        SurveyDaySimulation.Result result =
+                SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, new SurveyDaySimulation.Day(true, 240, false));
         assertThat(result.diskUtilization()).isGreaterThan(0.9);
         assertThat(result.bytesPerRowAndScan()).isLessThan(1.6);
         assertThat(result.p95Slowdown()).isLessThan(40);

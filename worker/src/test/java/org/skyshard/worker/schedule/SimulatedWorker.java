@@ -118,14 +118,14 @@ final class SimulatedWorker {
                 VisitState state = visits.get(segment.visit);
                 double byteCount = state.diskBytes / state.readCount;
                 readBytes += byteCount;
-double startNanos = Math.max(diskFreeNanos, (double) simulation.getNanos());
-// Both limits are token buckets.
-double refillNanos = startNanos - BURST_NANOS;
-operationLimitNanos = Math.max(operationLimitNanos, refillNanos) + NANOS_PER_READ;
-byteLimitNanos = Math.max(byteLimitNanos, refillNanos) + byteCount * NANOS_PER_BYTE;
-diskFreeNanos = Math.max(startNanos, Math.max(operationLimitNanos, byteLimitNanos));
-diskNanos += diskFreeNanos - startNanos;
-double latencyNanos = simulation.random.nextDouble(1e6);
+                double startNanos = Math.max(diskFreeNanos, (double) simulation.getNanos());
+                // Both limits are token buckets.
+                double refillNanos = startNanos - BURST_NANOS;
+                operationLimitNanos = Math.max(operationLimitNanos, refillNanos) + NANOS_PER_READ;
+                byteLimitNanos = Math.max(byteLimitNanos, refillNanos) + byteCount * NANOS_PER_BYTE;
+                diskFreeNanos = Math.max(startNanos, Math.max(operationLimitNanos, byteLimitNanos));
+                diskNanos += diskFreeNanos - startNanos;
+                double latencyNanos = simulation.random.nextDouble(1e6);
                 finishAfter(segment, diskFreeNanos - simulation.getNanos() + latencyNanos, releaseThread, () -> {
                     state.finishedReadCounts[segment.index]++;
                     schedule.finishRead(segment, (long) byteCount);

@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.SimulatedWorker.Column;
 
 /**
- * The survey day on wide tables: a list of scans, 80 at a time, each of which ends when all workers have finished it. The main
+ * The survey day: a list of scans, 80 at a time, each of which ends when all workers have finished it. The main
  * method prints the comparison of journal/scan-scheduling.md.
  */
 final class SurveyDaySimulation {
@@ -65,6 +65,8 @@ final class SurveyDaySimulation {
             double p95Slowdown,
             double maximumSlowdown) {}
 
+    record Day(boolean wide, int scanCount, boolean hasCache) {}
+
     private record Scan(boolean readsChildren, List<Column> columns) {}
 
     private final Simulation simulation;
@@ -72,11 +74,11 @@ final class SurveyDaySimulation {
     private final Map<String, Column> columnsByName = new HashMap<>();
     private final Queue<Scan> scans = new ArrayDeque<>();
     private final List<Double> slowdowns = new ArrayList<>();
-    private final boolean hasCache;
+    private final Day day;
 
-    private SurveyDaySimulation(long seed, boolean hasCache) {
+    private SurveyDaySimulation(long seed, Day day) {
         simulation = new Simulation(seed);
-        this.hasCache = hasCache;
+        this.day = day;
     }
 
     /** Each argument is a policy, as its three parameters with commas between them. */
@@ -87,27 +89,29 @@ final class SurveyDaySimulation {
                     .toArray();
             ConvoyPolicy policy = new ConvoyPolicy(values[0], values[1], values[2]);
             System.out.printf("%-14s", argument);
-            for (int scanCount : new int[] {240, 1200}) {
-                for (boolean hasCache : new boolean[] {false, true}) {
-                    List<Result> results = IntStream.range(0, 4)
-                            .parallel()
-                            .mapToObj(seed -> runDay(policy, seed, 6, scanCount, hasCache))
-                            .toList();
-                    System.out.printf(
-                            " | %5.0f/h %4.2f B %3.0f%% p95 %3.0f max %3.0f",
-                            computeMean(results, Result::scansPerHour),
-                            computeMean(results, Result::bytesPerRowAndScan),
-                            100 * computeMean(results, Result::diskUtilization),
-                            computeMean(results, Result::p95Slowdown),
-                            computeMean(results, Result::maximumSlowdown));
-                }
+            for (Day day : List.of(
+                    new Day(false, 160, true),
+                    new Day(false, 800, true),
+                    new Day(true, 240, true),
+                    new Day(true, 800, true))) {
+                List<Result> results = IntStream.range(0, 4)
+                        .parallel()
+                        .mapToObj(seed -> runDay(policy, seed, 4, day))
+                        .toList();
+                System.out.printf(
+                        " | %5.0f/h %4.2f B %3.0f%% p95 %3.0f max %3.0f",
+                        computeMean(results, Result::scansPerHour),
+                        computeMean(results, Result::bytesPerRowAndScan),
+                        100 * computeMean(results, Result::diskUtilization),
+                        computeMean(results, Result::p95Slowdown),
+                        computeMean(results, Result::maximumSlowdown));
             }
             System.out.println();
         }
     }
 
-    static Result runDay(ConvoyPolicy policy, long seed, int workerCount, int scanCount, boolean hasCache) {
-        return new SurveyDaySimulation(seed, hasCache).runScans(policy, workerCount, scanCount);
+    static Result runDay(ConvoyPolicy policy, long seed, int workerCount, Day day) {
+        return new SurveyDaySimulation(seed, day).runScans(policy, workerCount, day.scanCount);
     }
 
     private static <T> double computeMean(List<T> items, ToDoubleFunction<T> getValue) {
@@ -145,13 +149,13 @@ final class SurveyDaySimulation {
         List<Column> columns = new ArrayList<>();
         for (String entry : template.split(" ", -1)) {
             String[] parts = entry.split(":", -1);
-            String name = Character.isUpperCase(entry.charAt(0))
+            String name = day.wide && Character.isUpperCase(entry.charAt(0))
                     ? parts[0]
                             + variants.computeIfAbsent(
                                     parts[0].split("_", -1)[0],
                                     _ -> (int) Math.pow(readsChildren ? 9 : 40, simulation.random.nextDouble()) - 1)
                     : parts[0];
-            boolean cached = hasCache && (readsChildren ? CACHED_COLUMNS.contains(name) : name.equals(parts[0]));
+            boolean cached = day.hasCache && (readsChildren ? CACHED_COLUMNS.contains(name) : name.equals(parts[0]));
             double byteCount = Double.parseDouble(parts[1]) * getRowsPerChunk(readsChildren);
             columns.add(columnsByName.computeIfAbsent(
                     readsChildren + name, key -> new Column(key, byteCount, cached ? 0 : 1)));
