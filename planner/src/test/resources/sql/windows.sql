@@ -24,3 +24,9 @@ SELECT * FROM (SELECT detection_id, ROW_NUMBER() OVER (ORDER BY flux, detection_
 SELECT * FROM (SELECT object_id, RANK() OVER w AS r, CUME_DIST() OVER w FROM object WINDOW w AS (ORDER BY flux)) t WHERE r <= 3
 WITH t AS (SELECT object_id, DENSE_RANK() OVER (ORDER BY tract) AS r FROM object) SELECT * FROM t WHERE r <= 2 UNION ALL SELECT * FROM t
 SELECT object_id, LAG(flux, flags - 3) OVER w, LEAD(class, flags, 'none') OVER w, LAG(flags, tract) OVER w FROM object WINDOW w AS (PARTITION BY is_primary ORDER BY object_id)
+-- Ranks over several ranges, rank limits with ties, and aggregates of whole partitions.
+SELECT detection_id, NTILE(7) OVER w, NTILE(5000) OVER w, ROW_NUMBER() OVER w FROM detection WINDOW w AS (ORDER BY flux DESC, detection_id)
+SELECT object_id, RANK() OVER w, PERCENT_RANK() OVER w, CUME_DIST() OVER w FROM object WINDOW w AS (PARTITION BY class ORDER BY tract NULLS FIRST)
+SELECT object_id FROM object QUALIFY DENSE_RANK() OVER (PARTITION BY class ORDER BY tract DESC, flags) <= 9
+SELECT detection_id FROM detection QUALIFY RANK() OVER (PARTITION BY visit_id ORDER BY band, flux) <= 2
+SELECT object_id, flux - AVG(flux) OVER w, COUNT(DISTINCT tract) OVER w FROM object WINDOW w AS (PARTITION BY class)

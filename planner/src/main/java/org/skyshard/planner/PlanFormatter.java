@@ -157,7 +157,9 @@ public final class PlanFormatter {
             }
             case AGGREGATE -> formatAggregate(node.getAggregate(), input, names);
             case WINDOW -> formatWindow(node.getWindow(), input, names);
-            case VALUES -> "Values, " + node.getValues().getRowsCount() + " row(s)";
+            case VALUES ->
+                "Values, " + node.getValues().getRowsCount() + " row(s)"
+                        + (node.getValues().getUnitIndex() ? " with the unit index" : "");
             case EXPAND -> "Expand into " + node.getExpand().getProjectionsCount() + " grouping sets";
             default -> {
                 names.addAll(input.subList(0, Math.min(input.size(), node.getOutputTypesCount())));
@@ -212,6 +214,10 @@ public final class PlanFormatter {
             case CELL_EXPAND ->
                 "CellExpand to order " + node.getCellExpand().getOrder() + " within "
                         + ExpressionFormatter.format(node.getCellExpand().getRadius(), input) + " degrees";
+            case RANK_FILTER ->
+                "RankFilter" + formatKeys(node.getRankFilter().getPartitionColumnsList(), false, input) + " order "
+                        + formatOrder(List.of(node.getRankFilter().getOrderKey()), input) + " limit "
+                        + node.getRankFilter().getMaximumRank();
             default -> "UnionAll";
         };
     }

@@ -85,6 +85,9 @@ class PlanShapeTest implements PlanningContext {
             C | ParentKeyJoin | SELECT o.object_id, AVG(v.airmass) FROM visit v, object o, detection d WHERE d.object_id = o.object_id AND v.visit_id = d.visit_id GROUP BY 1
             C | by object_id (streaming) | SELECT o.ra, o.class, COUNT(*) FROM object o JOIN detection d USING (object_id) GROUP BY 1, 2, d.object_id
             C S S | DENSE_RANK | SELECT v.band, FLOOR(v.airmass * 5), AVG(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id GROUP BY 1, 2
+            Ch P | RankFilter by visit_id | SELECT mjd FROM detection QUALIFY ROW_NUMBER() OVER (PARTITION BY visit_id ORDER BY flux) <= 3
+            C S C | Aggregate PARTIAL by band | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection
+            C S Cr P P | with the unit index | SELECT NTILE(10) OVER (ORDER BY flux) FROM object
             C | ParentKeyJoin ANTI | SELECT o.ra FROM object o LEFT JOIN detection d USING (object_id) WHERE d.object_id IS NULL
             C | ParentKeyJoin LEFT | SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) FROM object o
             C | with overlap | SELECT b.object_id, COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 10 GROUP BY 1

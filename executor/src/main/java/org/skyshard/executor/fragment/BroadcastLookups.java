@@ -60,11 +60,12 @@ final class BroadcastLookups {
                     : (long) MAXIMUM_ELEMENTS_PER_ROW * Math.max(rows.length, RANGE_ALIGNMENT);
             if (Long.compareUnsigned(lastIndex, Math.min(elementLimit, DimensionTable.MAXIMUM_ROW_COUNT)) < 0) {
                 int[] rowsByKey = new int[(int) lastIndex + 1];
-                Arrays.fill(rowsByKey, UniqueKeyIndex.NO_ROW);
+                // The values of absent keys are discarded, and NULLs would slow every lookup.
+                Arrays.fill(rowsByKey, rows[0]);
                 long[] presentKeys = Bitmaps.allocate(rowsByKey.length + 1);
                 for (int row : rows) {
                     int index = (int) (UniqueKeyIndex.getKey(keys, row) - firstKey);
-                    if (rowsByKey[index] != UniqueKeyIndex.NO_ROW && !allowsDuplicates) {
+                    if (Bitmaps.isSet(presentKeys, index + 1) && !allowsDuplicates) {
                         return null;
                     }
                     rowsByKey[index] = row;

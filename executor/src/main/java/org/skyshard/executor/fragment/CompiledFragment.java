@@ -14,11 +14,13 @@ import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
+import org.skyshard.executor.output.RangeBoundaries;
 import org.skyshard.executor.output.RoutingOperator;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.ValueType;
 
 /** A stage with its views and with the join builds that are the same for all its units. */
@@ -29,6 +31,7 @@ public final class CompiledFragment implements Fragment {
     private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
 
     private volatile @Nullable ViewPlan views;
+    private volatile @Nullable RangeBoundaries ranges;
 
     public CompiledFragment(Stage stage, FragmentContext context) {
         this.stage = stage.toBuilder()
@@ -39,6 +42,9 @@ public final class CompiledFragment implements Fragment {
 
     @Override
     public void prepare() {
+        if (stage.getOutput().getKind() == StageOutput.Kind.RANGE) {
+            ranges = new RangeBoundaries(stage, context);
+        }
         views = new ViewPlan(stage, context);
         getViews().analyzeTree(stage.getRoot(), this::readRows);
         if (stage.getKind() != Stage.Kind.SINGLE) {
@@ -50,7 +56,7 @@ public final class CompiledFragment implements Fragment {
     public FragmentInstance createInstance(OutputSink sink) {
         Operator output = stage.getOutput().hasRouting()
                 ? new RoutingOperator(stage, context, sink)
-                : new OutputPartitioner(stage, context, sink);
+                : new OutputPartitioner(stage, ranges, context, sink);
         return new CompiledInstance(this, stage.getRoot(), output, true);
     }
 
@@ -123,6 +129,7 @@ public final class CompiledFragment implements Fragment {
             return context.isGatherOutput(node.getStageInput().getStage());
         }
         return !ViewPlan.isScan(node, Scan.Source.SLICE)
+                && !node.getValues().getUnitIndex()
                 && !ViewPlan.isScan(node, Scan.Source.CHUNK_WITH_OVERLAP)
                 && node.getInputsList().stream().allMatch(this::isSameForAllUnits);
     }

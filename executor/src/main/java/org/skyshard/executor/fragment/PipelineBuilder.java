@@ -12,6 +12,7 @@ import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.neighbor.ChunkNeighborJoin;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.sort.LimitOperator;
+import org.skyshard.executor.sort.RankFilterOperator;
 import org.skyshard.executor.sort.SortOperator;
 import org.skyshard.executor.window.WindowOperators;
 import org.skyshard.plan.PlanNode;
@@ -96,6 +97,7 @@ final class PipelineBuilder {
             case AGGREGATE -> AggregateOperators.create(node, context, downstream);
             case WINDOW -> WindowOperators.create(node, context, downstream);
             case SORT -> SortOperator.create(node, context, downstream);
+            case RANK_FILTER -> new RankFilterOperator(node, context, downstream);
             case LIMIT -> LimitOperator.create(node, context, downstream);
             case EXPAND -> ExpandOperator.create(node, context, downstream);
             case CELL_EXPAND -> CellExpandOperator.create(node, context, downstream);

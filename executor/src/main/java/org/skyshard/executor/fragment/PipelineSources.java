@@ -69,7 +69,11 @@ final class PipelineSources {
         BatchBuilder builder = new BatchBuilder(types);
         for (Values.Row row : source.getValues().getRowsList()) {
             for (int column = 0; column < types.size(); column++) {
-                builder.getColumn(column).appendObject(Literals.toObject(row.getValues(column), types.get(column)));
+                builder.getColumn(column)
+                        .appendObject(
+                                column == row.getValuesCount()
+                                        ? (Object) unit
+                                        : Literals.toObject(row.getValues(column), types.get(column)));
             }
             builder.commitRows(1);
         }

@@ -42,11 +42,13 @@ public final class OutputPartitioner implements Operator {
     /** The rows that a partial aggregate passes on. */
     private @Nullable PartitionBuffer unaggregatedBuffer;
 
-    private @Nullable RangeBoundaries ranges;
+    private final @Nullable RangeBoundaries ranges;
     private int[] partitions = {};
     private long[] hashes = {};
 
-    public OutputPartitioner(Stage stage, ExecutionContext context, OutputSink sink) {
+    /** {@code ranges} is present if the stage has RANGE output. */
+    public OutputPartitioner(Stage stage, @Nullable RangeBoundaries ranges, ExecutionContext context, OutputSink sink) {
+        this.ranges = ranges;
         this.stage = stage;
         this.context = context;
         this.sink = sink;
@@ -134,10 +136,7 @@ public final class OutputPartitioner implements Operator {
             hashes = new long[count];
         }
         StageOutput output = stage.getOutput();
-        if (output.getKind() == StageOutput.Kind.RANGE) {
-            if (ranges == null) {
-                ranges = new RangeBoundaries(output, types, context);
-            }
+        if (ranges != null) {
             ranges.assignPartitions(batch, partitions);
             return;
         }

@@ -7,20 +7,28 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.executor.sort.RowSorter;
+import org.skyshard.executor.sort.SortWords;
 import org.skyshard.executor.spill.RowCopier;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
+import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
 
-/** Assigns rows to ranges at the quantiles of a sample. The ranges do not depend on the order of the sample's rows. */
-final class RangeBoundaries {
+/** Assigns rows to ranges at the quantiles of a sample. The ranges do not depend on the order of the sample's rows. Thread-safe. */
+public final class RangeBoundaries {
     private final List<Integer> keyColumns;
     private final RowComparator comparator;
     private final Batch boundaries;
+    private final SortKey firstKey;
+    private final long[] boundaryPrefixes;
 
-    RangeBoundaries(StageOutput output, List<DataType> types, ExecutionContext context) {
+    public RangeBoundaries(Stage stage, ExecutionContext context) {
+        StageOutput output = stage.getOutput();
+        List<DataType> types = PlanTypes.getOutputTypes(stage.getRoot());
         keyColumns = output.getSortKeysList().stream().map(SortKey::getColumn).toList();
         List<SortKey> keys = RowComparator.renumberKeys(output.getSortKeysList());
         comparator = new RowComparator(keys);
@@ -32,6 +40,9 @@ final class RangeBoundaries {
         int[] quantiles = new int[order.length == 0 ? 0 : output.getPartitionCount() - 1];
         Arrays.setAll(quantiles, index -> order[(int) ((index + 1L) * order.length / output.getPartitionCount())]);
         boundaries = Batches.copy(Batches.gather(sample, quantiles, 0, quantiles.length));
+        firstKey = keys.getFirst();
+        boundaryPrefixes = new long[quantiles.length];
+        SortWords.computePrefixes(sample.getColumn(0), firstKey, quantiles, 0, quantiles.length, boundaryPrefixes);
     }
 
     /** Sets {@code partitions[i]} to the range of the i-th selected row. */
@@ -39,8 +50,14 @@ final class RangeBoundaries {
         Batch keys = new Batch(batch.getRowCount(), RowCopier.viewColumns(batch, keyColumns));
         int[] rows = batch.getSelection().getRows();
         int count = batch.getSelection().getCount();
-        for (int index = 0; index < count; index++) {
-            partitions[index] = comparator.findUpperBound(boundaries, 0, keys, rows[index]);
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] prefixes = lease.takeLongs(count);
+            SortWords.computePrefixes(keys.getColumn(0), firstKey, rows, 0, count, prefixes);
+            for (int index = 0; index < count; index++) {
+                int match = Arrays.binarySearch(boundaryPrefixes, prefixes[index]);
+                partitions[index] =
+                        match < 0 ? -match - 1 : comparator.findUpperBound(boundaries, 0, keys, rows[index]);
+            }
         }
     }
 }

@@ -17,14 +17,14 @@ import org.skyshard.plan.SortKey;
  * Maps sort key values to signed 64-bit words in sort order, with the direction and the position of NULL applied. Both
  * zeros give one word.
  */
-final class SortWords {
+public final class SortWords {
     private SortWords() {}
 
     /**
      * Writes a prefix for each of the rows: a lesser prefix means an earlier row, in any batch. Equal prefixes mean
      * equal values if {@link #isPrefixExact}.
      */
-    static void computePrefixes(ColumnVector vector, SortKey key, int[] rows, int start, int end, long[] words) {
+    public static void computePrefixes(ColumnVector vector, SortKey key, int[] rows, int start, int end, long[] words) {
         long inversion = key.getDescending() ? -1 : 0;
         long nullWord = key.getNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
         switch (vector) {

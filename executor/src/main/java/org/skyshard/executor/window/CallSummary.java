@@ -13,6 +13,7 @@ import org.skyshard.executor.aggregate.RangeAggregator;
 import org.skyshard.executor.aggregate.Ranges;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
+import org.skyshard.plan.WindowCalls;
 
 /** What one call needs to know about the blocks of a large partition that are not in memory. */
 final class CallSummary {
@@ -26,7 +27,8 @@ final class CallSummary {
     CallSummary(WindowCall call, List<SortKey> orderKeys, List<DataType> inputTypes, int blockCount) {
         this.call = call;
         this.blockCount = blockCount;
-        coversPartition = call.getKind() == WindowCall.Kind.AGGREGATE && Frames.coversPartition(call, orderKeys);
+        coversPartition =
+                call.getKind() == WindowCall.Kind.AGGREGATE && WindowCalls.coversPartition(call, !orderKeys.isEmpty());
         if (call.getKind() != WindowCall.Kind.AGGREGATE) {
             if (call.getKindValue() >= WindowCall.Kind.LAG_VALUE && !ValueFunctions.hasVaryingOffset(call)) {
                 candidates = new BlockCandidates(call, inputTypes.get(call.getArgumentColumns(0)));

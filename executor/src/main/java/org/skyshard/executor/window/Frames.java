@@ -8,24 +8,11 @@ import java.util.function.IntFunction;
 import org.skyshard.executor.aggregate.Indexes;
 import org.skyshard.executor.aggregate.Ranges;
 import org.skyshard.executor.aggregate.Segments;
-import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
 
 /** Computes the frame of each position, as up to three disjoint ranges in window order. */
 final class Frames {
     private Frames() {}
-
-    /** Returns true if every row's frame is its whole partition. */
-    static boolean coversPartition(WindowCall call, List<SortKey> orderKeys) {
-        boolean allPeers = orderKeys.isEmpty() && call.getFrameUnit() != WindowCall.FrameUnit.ROWS;
-        WindowCall.Bound.Kind start = call.getStart().getKind();
-        WindowCall.Bound.Kind end = call.getEnd().getKind();
-        return call.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS
-                && (start == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
-                        || (allPeers && start == WindowCall.Bound.Kind.CURRENT_ROW))
-                && (end == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING
-                        || (allPeers && end == WindowCall.Bound.Kind.CURRENT_ROW));
-    }
 
     static List<Ranges> computeFrames(WindowCall call, OrderedRows ordered) {
         int[] starts = computeBounds(call.getFrameUnit(), call.getStart(), 0, ordered);

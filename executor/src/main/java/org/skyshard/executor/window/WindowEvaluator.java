@@ -12,6 +12,7 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
+import org.skyshard.plan.WindowCalls;
 
 /** Evaluates the calls of a Window node over batches of whole partitions. */
 final class WindowEvaluator {
@@ -59,7 +60,7 @@ final class WindowEvaluator {
     }
 
     private ColumnVector evaluateAggregate(WindowCall call, RangeAggregator aggregator, OrderedRows ordered) {
-        if (Frames.coversPartition(call, window.getOrderKeysList())) {
+        if (WindowCalls.coversPartition(call, !window.getOrderKeysList().isEmpty())) {
             Segments partitions = ordered.getPartitions();
             return ordered.scatterValues(
                     aggregator.aggregateSegments(ordered.getBatch(), ordered.getRows(), partitions),

@@ -71,7 +71,10 @@ class LargeAggregationTest {
         SpillTestContext context = new SpillTestContext(spillDirectory, memoryBytes);
         List<Batch> exchanged = new ArrayList<>();
         try (Operator output = new OutputPartitioner(
-                        stage, context, (_, batch) -> exchanged.add(BatchCodec.decode(BatchCodec.encode(batch))));
+                        stage,
+                        null,
+                        context,
+                        (_, batch) -> exchanged.add(BatchCodec.decode(BatchCodec.encode(batch))));
                 Operator operator = AggregateOperators.create(partial, context, output)) {
             Lists.partition(rows, Batch.TARGET_ROW_COUNT)
                     .forEach(part -> operator.consume(new PlainRowBatch(Batches.fromRows(TYPES, part))));

@@ -79,6 +79,7 @@ class OutputPartitionerTest {
                 .build();
         try (Operator operator = new OutputPartitioner(
                 stage,
+                stage.getOutput().getKind() == StageOutput.Kind.RANGE ? new RangeBoundaries(stage, context) : null,
                 context,
                 (partition, batch) -> partitions
                         .computeIfAbsent(partition, _ -> new ArrayList<>())

@@ -79,6 +79,9 @@ public final class Estimator {
             return Math.min(
                     1, SKY_SKEW * Math.pow(Math.sin(Math.toRadians(distance.getMaximumRadius(relation)) / 2), 2));
         }
+        if (isComparisonWithDefault(relation, call)) {
+            return DEFAULT_SELECTIVITY;
+        }
         return switch (call.function()) {
             case AND -> estimateConjunction(relation, call.arguments());
             case OR ->
@@ -99,6 +102,13 @@ public final class Estimator {
             case POLYGON_CONTAINS -> POLYGON_SELECTIVITY;
             default -> DEFAULT_SELECTIVITY;
         };
+    }
+
+    /** Zero is usually the most frequent value of a flag or count column, however many others it has. */
+    private boolean isComparisonWithDefault(Relation relation, Call call) {
+        return call.function() == Function.EQUAL
+                && Constant.getNumber(call.getArgument(1)) == 0
+                && estimateDistinct(relation, call.getArgument(0)) < BIN_COUNT;
     }
 
     private double computeRows(Relation relation) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.RankFilter;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
@@ -98,11 +99,21 @@ final class GroupingPlanner {
             return evaluateWindow(window, branches.getFirst());
         }
         List<Fragment> inputs = branches;
+        RangeRanking ranking = new RangeRanking(estimator, stages, this);
+        if (limit != null
+                && !window.order().isEmpty()
+                && limit.maximumRank() > 0
+                && limit.maximumRank() <= MAXIMUM_RANKED_ROWS) {
+            inputs = StagePlanner.mapBranches(
+                    branches, branch -> filterByRank(window, (int) limit.maximumRank(), branch));
+        } else if (ranking.isApplicable(window)) {
+            return ranking.planWindow(window, branches);
+        }
         if (limit != null
                 && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()
                         <= MAXIMUM_RANKED_ROWS) {
             inputs = StagePlanner.mapBranches(
-                    branches,
+                    inputs,
                     branch -> branch.isSingle()
                             ? branch
                             : evaluateWindow(window, branch)
@@ -113,7 +124,17 @@ final class GroupingPlanner {
                 window, stages.colocate(inputs, window.partition(), estimator.estimateBytes(window.input())));
     }
 
-    private Fragment evaluateWindow(Relation.Window window, Fragment colocated) {
+    private static Fragment filterByRank(Relation.Window window, int maximumRank, Fragment input) {
+        RankFilter.Builder filter = RankFilter.newBuilder()
+                .addAllPartitionColumns(input.getIndexes(window.partition()))
+                .setOrderKey(input.encodeOrder(window.order()).getFirst())
+                .setMaximumRank(maximumRank)
+                .setDense(window.calls().values().stream()
+                        .anyMatch(call -> call.template().getKind() == WindowCall.Kind.DENSE_RANK));
+        return Fragment.create(input.createParent().setRankFilter(filter), input.columns(), input.distribution());
+    }
+
+    Fragment evaluateWindow(Relation.Window window, Fragment colocated) {
         List<Scalar> operands = new ArrayList<>();
         for (WindowFunction call : window.calls().values()) {
             operands.addAll(call.arguments());
@@ -141,7 +162,7 @@ final class GroupingPlanner {
                 input.distribution());
     }
 
-    private Fragment aggregateInPlace(Relation.Aggregate aggregate, Fragment input) {
+    Fragment aggregateInPlace(Relation.Aggregate aggregate, Fragment input) {
         Aggregate.Builder message = encodeAggregate(aggregate, input, Aggregate.Mode.COMPLETE);
         findClusteredKey(aggregate.input(), input, aggregate.keys()).ifPresent(key -> {
             message.setClusteredColumn(input.getIndex(key));

@@ -40,13 +40,17 @@ final class SortPlanner {
             return sortInOneUnit(branches, sort.order(), sort.limit(), sort.offset());
         }
         int partitionCount = stages.choosePartitionCount(inputRows * rowBytes);
-        Fragment ranges = stages.partitionByRange(
-                branches, sort.order(), sampleKeys(sort, branches, partitionCount), partitionCount);
+        Fragment ranges = partitionByRange(sort.input(), sort.order(), branches, partitionCount);
         Fragment sorted = sortInPlace(ranges, sort.order(), sort.getEndRow(), 0);
         // A gather reads the ranges in order.
         return sort.removesRows()
                 ? sortInPlace(stages.materialize(sorted), List.of(), sort.limit(), sort.offset())
                 : sorted;
+    }
+
+    Fragment partitionByRange(Relation input, List<Ordering> order, List<Fragment> branches, int partitionCount) {
+        return stages.partitionByRange(
+                branches, order, sampleKeys(input, order, branches, partitionCount), partitionCount);
     }
 
     private Fragment sortInOneUnit(List<Fragment> branches, List<Ordering> order, long limit, long offset) {
@@ -68,11 +72,11 @@ final class SortPlanner {
     }
 
     /** Samples the rows with the least hashes, which bounds the sample's size whatever the estimates are. */
-    private Fragment sampleKeys(Relation.Sort sort, List<Fragment> branches, int partitionCount) {
-        List<Column> keys = sort.order().stream().map(Ordering::column).toList();
+    private Fragment sampleKeys(Relation input, List<Ordering> order, List<Fragment> branches, int partitionCount) {
+        List<Column> keys = order.stream().map(Ordering::column).toList();
         Column hash = new Column(ValueType.DOUBLE);
         Map<Column, Scalar> assignments = Relations.createIdentity(keys);
-        assignments.put(hash, RowHash.createSampleKey(sort.input()));
+        assignments.put(hash, RowHash.createSampleKey(input));
         List<Fragment> hashed = StagePlanner.mapBranches(branches, branch -> branch.project(assignments));
         return sortInOneUnit(
                         hashed,

@@ -173,7 +173,7 @@ final class AggregateRewriting {
         return Types.isNumeric(type) && type != ValueType.DECIMAL;
     }
 
-    private static Relation joinOnKeys(Relation left, Relation right, List<Column> keys) {
+    static Relation joinOnKeys(Relation left, Relation right, List<Column> keys) {
         Map<Column, Column> copies = Relations.createCopies(keys);
         return Relations.join(JoinType.INNER, left, Relations.rename(right, copies), Relations.matchCopies(copies));
     }

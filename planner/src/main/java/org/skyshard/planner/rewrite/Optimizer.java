@@ -46,6 +46,7 @@ public final class Optimizer {
             case Relation.Aggregate aggregate ->
                 new AggregateRewriting(estimator, options)
                         .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
+            case Relation.Window window -> WindowAggregation.rewrite(window, estimator, options);
             case Relation.Join join -> new JoinReduction(estimator, options, overlapDegrees).rewrite(join);
             default -> relation;
         };
