@@ -124,3 +124,10 @@ SELECT IN_UNIT(ra, 'arcsec'), IN_UNIT(-ra + 1, 'rad'), IN_UNIT(IN_UNIT(DISTANCE(
 =SELECT ra * 3600, RADIANS(1 - ra), DISTANCE(ra, dec, 0, 0) * 0.06, 2 * PI() FROM object
 SELECT IN_UNIT(MAX(x), 'deg') FROM (SELECT IN_UNIT(ra, 'uas') AS x FROM object) s
 =SELECT MAX(ra) FROM object
+SELECT 1 << 4, -17 >> 2, 1 + 1 << 2 + 1, 256 >> 2 >> 1, 1 << NULL, 40 >> 3 & 1, 1 << 2 > 3
+SELECT 1 << 63, 1 << 64, -5 >> 64, 5 >> 64, 8 << -2, 8 >> -2, 12 & 1 << 3, 1 << 2 | 1 << 4
+=SELECT -9223372036854775808, 0, -1, 0, 2, 32, 8, 20
+SELECT visit_id << 3, 1000000 >> visit_id, SHIFT_LEFT(1, visit_id) FROM detection WHERE visit_id >> 1 & 1 = 1
+=SELECT visit_id << 3, 1000000 >> visit_id, 1::BIGINT << visit_id FROM detection WHERE (visit_id >> 1) & 1 = 1
+SELECT scisql_nanojanskyToAbMag(1000), scisql_nanojanskyToAbMag(-1), scisql_nanojanskyToAbMagSigma(1000, 100), scisql_nanojanskyToAbMagSigma(0, 1), scisql_abMagToNanojansky(23.9)
+=SELECT 23.9::DOUBLE, NULL, 0.1085736204758::DOUBLE, NULL, 1000::DOUBLE

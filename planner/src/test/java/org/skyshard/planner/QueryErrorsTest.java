@@ -33,6 +33,11 @@ class QueryErrorsTest {
             SELECT ra @ 1 FROM object | line 1, column 11: syntax error
             SELECT 1 /* unterminated | syntax error
             SELECT TOP 5 magnitude FROM object | line 1, column 14: unknown column magnitude
+            SELECT objectId FROM object | unknown column objectId; did you mean object_id?
+            SELECT o.id_object FROM object o | unknown column o.id_object; did you mean object_id?
+            SELECT ra >> 1 FROM object | SHIFT_RIGHT
+            SELECT 1 >> FROM object | syntax error
+            SELECT EPOCH_PROP_POS(1, 2, 3) | target_epoch), not 3 argument(s)
             SELECT x.ra FROM object | line 1, column 8: unknown column x.ra: no table is named x
             SELECT ra FROM object, detection | line 1, column 8: column ra is ambiguous
             SELECT 1 FROM objects | line 1, column 15: unknown table objects; available: object, detection

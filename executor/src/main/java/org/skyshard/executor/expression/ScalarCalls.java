@@ -10,6 +10,7 @@ import org.skyshard.executor.kernel.ControlKernels;
 import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.HealpixKernel;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.ShiftKernels;
 import org.skyshard.executor.kernel.StringKernels;
 import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.plan.Function;
@@ -30,6 +31,8 @@ final class ScalarCalls {
                 Arrays.stream(widenAll(arguments))
                         .reduce((left, right) -> createExtreme(function, left, right))
                         .orElseThrow();
+            case SHIFT_LEFT, SHIFT_RIGHT ->
+                graph.applyOperation(function, ShiftKernels.createShift(function), widenAll(arguments));
             case RANDOM -> graph.applyOperation(function, ControlKernels.createRandom(), arguments);
             case CONCAT,
                     LOWER,

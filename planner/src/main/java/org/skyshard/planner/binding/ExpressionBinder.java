@@ -145,13 +145,17 @@ final class ExpressionBinder {
             return field.column();
         }
         List<String> qualifier = identifier.names.subList(0, identifier.names.size() - 1);
+        List<String> visibleNames = new ArrayList<>();
         for (Scope owner = scope; owner != null; owner = owner.parent) {
-            if (owner.fields.stream().anyMatch(candidate -> candidate.matchesQualifier(qualifier))) {
-                throw new InvalidCallException("unknown column " + identifier);
-            }
+            owner.fields.stream()
+                    .filter(candidate -> candidate.matchesQualifier(qualifier))
+                    .map(Field::getName)
+                    .forEach(visibleNames::add);
         }
         throw new InvalidCallException("unknown column " + identifier
-                + (qualifier.isEmpty() ? "" : ": no table is named " + String.join(".", qualifier) + " here"));
+                + (visibleNames.isEmpty() && !qualifier.isEmpty()
+                        ? ": no table is named " + String.join(".", qualifier) + " here"
+                        : NameSuggestions.formatSuggestion(identifier.names.getLast(), visibleNames)));
     }
 
     /** In {@code SELECT AVG(x) AS x ... HAVING x > 0}, only the alias can be meant. */

@@ -44,23 +44,13 @@ public record Geometry(
 
     /** Returns the polygon whose great-circle sides cross the box's arms at right angles at their ends. */
     static Geometry createBox(CoordinateSystem system, Scalar ra, Scalar dec, Scalar width, Scalar height) {
-        Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
-        Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
         List<Scalar> vertices = new ArrayList<>();
         for (double[] corner : new double[][] {{-0.5, -0.5}, {-0.5, 0.5}, {0.5, 0.5}, {0.5, -0.5}}) {
-            // The corner in the tangent plane, then as a vector in a frame whose x axis has the center's ra.
-            Scalar y = apply(
+            Scalar east = apply(
                     Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, width, Constant.of(corner[0]))));
             Scalar north = apply(
                     Function.TAN, apply(Function.RADIANS, apply(Function.MULTIPLY, height, Constant.of(corner[1]))));
-            Scalar x = apply(Function.SUBTRACT, cosine, apply(Function.MULTIPLY, north, sine));
-            Scalar z = apply(Function.ADD, sine, apply(Function.MULTIPLY, north, cosine));
-            Scalar offset = apply(Function.DEGREES, apply(Function.ATAN2, y, x));
-            Scalar projected = apply(
-                    Function.SQRT, apply(Function.ADD, apply(Function.MULTIPLY, x, x), apply(Function.MULTIPLY, y, y)));
-            vertices.add(
-                    apply(Function.MOD, apply(Function.ADD, apply(Function.ADD, ra, offset), FULL_TURN), FULL_TURN));
-            vertices.add(apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
+            vertices.addAll(computePosition(ra, dec, Constant.of(1.0), east, north));
         }
         if (Scalars.getColumns(ra).isEmpty() && Scalars.getColumns(dec).isEmpty()) {
             return new Geometry(Shape.POLYGON, system, vertices);
@@ -70,6 +60,23 @@ public record Geometry(
         Scalar radius = apply(Function.MULTIPLY, sides, Constant.of(0.501));
         return new Geometry(
                 Shape.POLYGON, system, vertices, new Geometry(Shape.CIRCLE, system, List.of(ra, dec, radius)));
+    }
+
+    /** Returns the direction of the vector that has the given components in the local basis at {@code ra} and {@code dec}. */
+    static List<Scalar> computePosition(Scalar ra, Scalar dec, Scalar radial, Scalar east, Scalar north) {
+        Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
+        Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
+        // The x axis is on the equator at ra, and the y axis points east.
+        Scalar x = apply(
+                Function.SUBTRACT, apply(Function.MULTIPLY, radial, cosine), apply(Function.MULTIPLY, north, sine));
+        Scalar z = apply(Function.ADD, apply(Function.MULTIPLY, radial, sine), apply(Function.MULTIPLY, north, cosine));
+        Scalar offset = apply(Function.DEGREES, apply(Function.ATAN2, east, x));
+        Scalar projected = apply(
+                Function.SQRT,
+                apply(Function.ADD, apply(Function.MULTIPLY, x, x), apply(Function.MULTIPLY, east, east)));
+        return List.of(
+                apply(Function.MOD, apply(Function.ADD, apply(Function.ADD, ra, offset), FULL_TURN), FULL_TURN),
+                apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
     }
 
     static Geometry createPolygon(CoordinateSystem system, List<Scalar> vertices) {

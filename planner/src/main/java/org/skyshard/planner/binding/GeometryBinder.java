@@ -38,7 +38,8 @@ import org.skyshard.planner.syntax.SqlErrors;
 
 /** Binds ADQL's geometry constructors and the functions of geometries. */
 final class GeometryBinder {
-    private static final Set<String> CONSTRUCTORS = Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION");
+    private static final Set<String> CONSTRUCTORS =
+            Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION", "EPOCH_PROP_POS", "IVO_EPOCH_PROP_POS");
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
     private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON");
@@ -253,6 +254,9 @@ final class GeometryBinder {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);
             Geometry geometry = requireGeometry(name, operands.getFirst());
             return geometry.computeCentroid();
+        }
+        if (name.endsWith("EPOCH_PROP_POS")) {
+            return EpochPropagation.bindPosition(name, expressions.bindAll(operands));
         }
         if (name.equals("REGION")) {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);

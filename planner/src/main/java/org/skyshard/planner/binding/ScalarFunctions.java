@@ -20,6 +20,8 @@ final class ScalarFunctions {
     /** The AB magnitude of one nanojansky. */
     private static final Constant NANOJANSKY_ZERO_POINT = Constant.of(31.4);
 
+    private static final Constant MAGNITUDES_PER_RELATIVE_FLUX = Constant.of(2.5 / StrictMath.log(10));
+
     private record Definition(
             int minimumArguments, int maximumArguments, BiFunction<String, List<Scalar>, Scalar> binding) {}
 
@@ -60,7 +62,13 @@ final class ScalarFunctions {
         define("CEILING CEIL", 1, 1, (name, arguments) -> bindRounding(name, Function.CEILING, arguments));
         define("ROUND", 1, 2, (name, arguments) -> bindRounding(name, Function.ROUND, arguments));
         define("TRUNCATE TRUNC", 1, 2, (name, arguments) -> bindRounding(name, Function.TRUNCATE, arguments));
-        for (Function function : List.of(Function.BIT_AND, Function.BIT_OR, Function.BIT_XOR, Function.BIT_NOT)) {
+        for (Function function : List.of(
+                Function.BIT_AND,
+                Function.BIT_OR,
+                Function.BIT_XOR,
+                Function.BIT_NOT,
+                Function.SHIFT_LEFT,
+                Function.SHIFT_RIGHT)) {
             int count = function == Function.BIT_NOT ? 1 : 2;
             define(
                     function.name(),
@@ -158,6 +166,15 @@ final class ScalarFunctions {
             return Scalars.apply(
                     Function.POWER, Constant.of(10.0), Scalars.apply(Function.DIVIDE, difference, Constant.of(2.5)));
         });
+        define("SCISQL_NANOJANSKYTOABMAG", 1, 1, getDefinition("FLUX_TO_MAG").binding());
+        define("SCISQL_ABMAGTONANOJANSKY", 1, 1, getDefinition("MAG_TO_FLUX").binding());
+        define("SCISQL_NANOJANSKYTOABMAGSIGMA", 2, 2, (name, arguments) -> {
+            Scalar relativeError = Scalars.apply(
+                    Function.DIVIDE,
+                    Coercions.toDouble(name, arguments.get(1)),
+                    Coercions.toDouble(name, arguments.get(0)));
+            return Scalars.apply(Function.MULTIPLY, relativeError, MAGNITUDES_PER_RELATIVE_FLUX);
+        });
     }
 
     private ScalarFunctions() {}
@@ -167,10 +184,14 @@ final class ScalarFunctions {
     }
 
     static Scalar bindCall(String name, List<Scalar> arguments) {
-        Definition definition = Objects.requireNonNull(DEFINITIONS.get(name));
+        Definition definition = getDefinition(name);
         Coercions.checkArgumentCount(
                 name, arguments.size(), definition.minimumArguments(), definition.maximumArguments());
         return definition.binding().apply(name, arguments);
+    }
+
+    private static Definition getDefinition(String name) {
+        return Objects.requireNonNull(DEFINITIONS.get(name));
     }
 
     static Scalar bindArithmetic(String name, Function function, List<Scalar> operands) {

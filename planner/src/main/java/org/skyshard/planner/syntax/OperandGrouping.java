@@ -7,6 +7,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CARET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CAST;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COLON;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CONCAT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DATE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DOT;
@@ -18,6 +19,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FIRST;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IGNORE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LAST;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.MINUS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NULL;
@@ -49,8 +51,8 @@ import java.util.Map;
 import org.apache.calcite.sql.parser.impl.Token;
 
 /**
- * Rewrites {@code value::type} as CAST, and parenthesizes the arithmetic operands of the concatenation and bitwise
- * operators. Calcite binds those more tightly than addition, which would read {@code flags & 1 + 2} as
+ * Rewrites {@code value::type} as CAST and shifts as calls, and parenthesizes the arithmetic operands of the concatenation
+ * and bitwise operators. Calcite binds those more tightly than addition, which would read {@code flags & 1 + 2} as
  * {@code (flags & 1) + 2}.
  */
 final class OperandGrouping {
@@ -96,6 +98,20 @@ final class OperandGrouping {
     }
 
     private void scanExpression(int start) {
+        int end = scanArithmetic(start);
+        for (int shiftCount = 1; getKind(end) == LEFTSHIFT && startsOperand(end + 1); shiftCount++) {
+            QueryLimits.NESTING.check(shiftCount);
+            Token operator = tokens.get(end);
+            Token function = TokenAdapter.copyToken(operator, IDENTIFIER);
+            function.image = operator.image.equals("<<") ? "SHIFT_LEFT" : "SHIFT_RIGHT";
+            operator.kind = COMMA;
+            end = scanArithmetic(end + 1);
+            enclose(start, end).addFirst(function);
+        }
+    }
+
+    /** Returns the index after the operands and arithmetic operators that begin at {@code start}. */
+    private int scanArithmetic(int start) {
         int firstEnd = scanOperand(start);
         int end = firstEnd;
         while (isArithmetic(getKind(end)) && startsOperand(end + 1)) {
@@ -105,6 +121,7 @@ final class OperandGrouping {
         if (end > firstEnd && (bindsLoosely(getKind(start - 1)) || bindsLoosely(getKind(end)))) {
             enclose(start, end);
         }
+        return end;
     }
 
     /** Returns the index after the signs, the primary expression and the casts that begin at {@code start}. */

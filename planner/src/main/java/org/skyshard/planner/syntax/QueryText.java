@@ -5,8 +5,10 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DQID;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SEMICOLON;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 
@@ -128,10 +130,12 @@ public final class QueryText {
                     token.beginLine, token.beginColumn, "a number has more than " + MAXIMUM_NUMBER_LENGTH + " digits");
         }
         Token previous = tokens.isEmpty() ? token : tokens.getLast();
-        boolean followsNumber = isNumber(previous)
-                && token.beginLine == previous.endLine
-                && token.beginColumn == previous.endColumn + 1;
-        if (token.kind != IDENTIFIER || !followsNumber) {
+        boolean isAdjacent = token.beginLine == previous.endLine && token.beginColumn == previous.endColumn + 1;
+        if (isAdjacent && previous.kind == GT && token.kind == GT) {
+            // The lexer has no right shift, so the image distinguishes the two shifts.
+            previous.kind = LEFTSHIFT;
+            previous.image = ">>";
+        } else if (token.kind != IDENTIFIER || !isAdjacent || !isNumber(previous)) {
             tokens.add(token);
         } else if (previous.image.equals("0") && token.image.matches("[xX]\\p{XDigit}{1,31}")) {
             previous.image = new BigInteger(token.image.substring(1), 16).toString();

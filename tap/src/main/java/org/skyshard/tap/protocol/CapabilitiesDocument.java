@@ -82,7 +82,17 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
                         "AREA",
                         "COORD1",
                         "COORD2"));
-        addFeatures(xml, "udf", List.of("ivo_healpix_index(hpxOrder INTEGER, long REAL, lat REAL) -> BIGINT"));
+        addFeatures(
+                xml,
+                "udf",
+                List.of(
+                        "ivo_healpix_index(hpxOrder INTEGER, long REAL, lat REAL) -> BIGINT",
+                        "ivo_epoch_prop_pos(ra DOUBLE, dec DOUBLE, pm_ra DOUBLE, pm_dec DOUBLE, epoch DOUBLE, target_epoch DOUBLE) -> POINT",
+                        "ivo_epoch_prop_pos(ra DOUBLE, dec DOUBLE, parallax DOUBLE, pm_ra DOUBLE, pm_dec DOUBLE, radial_velocity DOUBLE,"
+                                + " epoch DOUBLE, target_epoch DOUBLE) -> POINT",
+                        "scisql_nanojanskyToAbMag(flux DOUBLE) -> DOUBLE",
+                        "scisql_nanojanskyToAbMagSigma(flux DOUBLE, flux_error DOUBLE) -> DOUBLE",
+                        "scisql_abMagToNanojansky(magnitude DOUBLE) -> DOUBLE"));
         addFeatures(xml, "adql-string", List.of("LOWER", "UPPER", "ILIKE"));
         addFeatures(xml, "adql-sets", List.of("UNION", "EXCEPT", "INTERSECT"));
         addFeatures(xml, "adql-common-table", List.of("WITH"));

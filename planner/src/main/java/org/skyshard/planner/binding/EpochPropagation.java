@@ -1,0 +1,50 @@
+package org.skyshard.planner.binding;
+
+import static org.skyshard.planner.scalar.Scalars.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.plan.Function;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+
+/** Propagates a position to another epoch under uniform space motion, without light-time effects. */
+final class EpochPropagation {
+    private static final Constant RADIANS_PER_MILLIARCSECOND = Constant.of(Math.PI / (180 * 3_600_000.0));
+    /** One astronomical unit per Julian year, in km/s. */
+    private static final Constant UNIT_VELOCITY = Constant.of(149_597_870.7 / (365.25 * 86_400));
+
+    private static final Constant ZERO = Constant.of(0.0);
+
+    private EpochPropagation() {}
+
+    /** Binds (ra, dec, parallax, pm_ra, pm_dec, radial_velocity, epoch, target_epoch), or these without the third and sixth. */
+    static Geometry bindPosition(String name, List<Scalar> arguments) {
+        List<Scalar> values = new ArrayList<>(arguments);
+        if (values.size() == 6) {
+            values.add(2, ZERO);
+            values.add(5, ZERO);
+        } else if (values.size() != 8) {
+            throw new InvalidCallException(name + " takes (ra, dec, pm_ra, pm_dec, epoch, target_epoch) or"
+                    + " (ra, dec, parallax, pm_ra, pm_dec, radial_velocity, epoch, target_epoch), not " + values.size()
+                    + " argument(s)");
+        }
+        values.replaceAll(value -> Coercions.toDouble(name, value));
+        Scalar scale = apply(
+                Function.MULTIPLY, apply(Function.SUBTRACT, values.get(7), values.get(6)), RADIANS_PER_MILLIARCSECOND);
+        Scalar radialMotion =
+                apply(Function.DIVIDE, apply(Function.MULTIPLY, values.get(2), values.get(5)), UNIT_VELOCITY);
+        List<Scalar> position = Geometry.computePosition(
+                values.get(0),
+                values.get(1),
+                apply(Function.ADD, computeDisplacement(radialMotion, scale), Constant.of(1.0)),
+                computeDisplacement(values.get(3), scale),
+                computeDisplacement(values.get(4), scale));
+        return new Geometry(Geometry.Shape.POINT, CoordinateSystem.parse("ICRS"), position);
+    }
+
+    /** A NULL {@code motion} counts as zero. */
+    private static Scalar computeDisplacement(Scalar motion, Scalar scale) {
+        return apply(Function.MULTIPLY, apply(Function.COALESCE, motion, ZERO), scale);
+    }
+}
