@@ -61,6 +61,7 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
     private final Counters counters = new Counters();
     private final Deque<Subscription> resources = new ConcurrentLinkedDeque<>();
     private final RpcServer server;
+    private final NodeDisks disks;
     private final ZooKeeperStore metadata;
     private final ReleaseServices services;
     private volatile @Nullable LeasedReleaseCatalog releaseCatalog;
@@ -74,9 +75,10 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
             Settings settings = configuration.settings();
             NodeCredentials credentials = NodeCredentials.loadCredentials(configuration.credentialsDirectory());
             NodeCredentials.checkBindHost(configuration.bindHost(), credentials);
-            resources.push(DirectoryLock.lockDirectory(configuration.dataDirectory()));
-            LocalFileStore files = new LocalFileStore(
-                    configuration.dataDirectory(), settings.getBytes("disk.reserved_bytes", 128 << 20));
+            disks = new NodeDisks(configuration);
+            resources.push(disks);
+            LocalFileStore files =
+                    new LocalFileStore(disks.getDirectories(), settings.getBytes("disk.reserved_bytes", 128 << 20));
             metadata = new ZooKeeperStore(
                     configuration.metadataAddresses(),
                     settings.getDuration("metadata.session_timeout", ZooKeeperStore.DEFAULT_SESSION_TIMEOUT),
@@ -117,10 +119,9 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         NodeRegistration created = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
         registration = created;
         if (configuration.role() == NodeRole.WORKER) {
-            resources.push(new DiskWatchdog(
-                    configuration.dataDirectory(),
+            disks.startWatchdogs(
                     configuration.settings().getDuration("disk.timeout", Duration.ofSeconds(60)),
-                    created::setSuspended));
+                    created::setSuspended);
         }
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
     }
@@ -293,6 +294,7 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         counters.registerGauge(
                 "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
+        counters.registerGauge("disks_failed", disks::countFailedDirectories);
         IoScheduler.registerGauges(counters::registerGauge);
     }
 

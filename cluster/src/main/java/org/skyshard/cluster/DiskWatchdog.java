@@ -1,11 +1,8 @@
 package org.skyshard.cluster;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.skyshard.cluster.file.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +14,7 @@ final class DiskWatchdog implements Subscription {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
     private static final int PROBES_PER_TIMEOUT = 6;
 
-    private final Path probeFile;
+    private final DataDirectory directory;
     private final Consumer<Boolean> hangListener;
     private final BackgroundTask prober;
     private final BackgroundTask monitor;
@@ -27,8 +24,8 @@ final class DiskWatchdog implements Subscription {
     private int silentIntervalCount;
 
     /** {@code hangListener} receives true when a write has taken {@code timeout}, and false when it has returned. */
-    DiskWatchdog(Path directory, Duration timeout, Consumer<Boolean> hangListener) {
-        this.probeFile = directory.resolve("disk-probe");
+    DiskWatchdog(DataDirectory directory, Duration timeout, Consumer<Boolean> hangListener) {
+        this.directory = directory;
         this.hangListener = hangListener;
         prober = new BackgroundTask("disk-probe", timeout.dividedBy(PROBES_PER_TIMEOUT), this::writeProbe);
         monitor = new BackgroundTask("disk-watchdog", timeout.dividedBy(PROBES_PER_TIMEOUT), this::checkProbe);
@@ -37,17 +34,7 @@ final class DiskWatchdog implements Subscription {
     }
 
     private void writeProbe() {
-        try {
-            Files.write(
-                    probeFile,
-                    new byte[1],
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DSYNC);
-        } catch (IOException failure) {
-            // A full or read-only disk fails each operation by itself, and its replicas stay readable.
-            LOG.debug("cannot write {}: {}", probeFile, failure.getMessage());
-        }
+        directory.writeProbe();
         probeReturned = true;
     }
 
@@ -61,9 +48,9 @@ final class DiskWatchdog implements Subscription {
             hangListener.accept(hung);
             LOG.warn(
                     hung
-                            ? "a write to {} has exceeded disk.timeout; this worker leaves the membership"
-                            : "a write to {} has returned; this worker registers again",
-                    probeFile);
+                            ? "a write to {} has exceeded disk.timeout; a worker without another disk leaves the membership"
+                            : "a write to {} has returned",
+                    directory.getPath());
         }
     }
 

@@ -10,6 +10,7 @@ public final class SettingNames {
     static final List<String> NAMES = List.of(
             "admission.scan_slots",
             "admission.user_scan_slots",
+            "disk.extra_directories",
             "disk.reserved_bytes",
             "disk.timeout",
             "http.configuration",

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.skyshard.common.chunk.TableData;
@@ -29,7 +30,12 @@ public final class ChunkStore implements AutoCloseable {
     private final Map<StoredFile, TableData> replicatedTables = new ConcurrentHashMap<>();
 
     public ChunkStore(Path root, StorageOptions options) {
-        cache = new FileCache(root, options.directoryCacheBytes());
+        this(root::resolve, options);
+    }
+
+    /** {@code pathResolver} returns the location of a {@link StoredFile#name}. */
+    public ChunkStore(Function<String, Path> pathResolver, StorageOptions options) {
+        cache = new FileCache(pathResolver, options.directoryCacheBytes());
         scans = new ScanStore(cache, options);
     }
 

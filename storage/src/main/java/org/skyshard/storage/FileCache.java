@@ -12,6 +12,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -28,12 +29,12 @@ final class FileCache implements AutoCloseable {
     /** Frees the disk space of a file that was deleted while it was being opened, and so missed its eviction. */
     private static final Duration IDLE_TIMEOUT = Duration.ofDays(1);
 
-    private final Path root;
+    private final Function<String, Path> pathResolver;
     private final Cache<String, OpenFile> files;
     private final BlockCache blockCache;
 
-    FileCache(Path root, long capacityBytes) {
-        this.root = root;
+    FileCache(Function<String, Path> pathResolver, long capacityBytes) {
+        this.pathResolver = pathResolver;
         blockCache = new BlockCache(capacityBytes);
         long descriptorLimit =
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
@@ -61,7 +62,7 @@ final class FileCache implements AutoCloseable {
         }
         // Opening outside the cache's locks keeps one slow read from delaying other files.
         try {
-            OpenFile opened = new OpenFile(name, root.resolve(name), entry, this, ioClass);
+            OpenFile opened = new OpenFile(name, pathResolver.apply(name), entry, this, ioClass);
             files.put(name, opened);
             return opened;
         } catch (IOException e) {

@@ -36,7 +36,7 @@ public final class WorkerNode implements AutoCloseable {
         long heapBytes = configuration.memoryBytes();
         ConvoySettings settings = new ConvoySettings(
                 configuration.settings().getInt("scan.threads", configuration.coreCount()),
-                READS_PER_DISK,
+                READS_PER_DISK * runtime.getFileStore().getDiskCount(),
                 configuration
                         .settings()
                         .getBytes("scan.read_ahead", Math.min(heapBytes / 4, (128 << 20) + heapBytes / 16)),

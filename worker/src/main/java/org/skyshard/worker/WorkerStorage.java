@@ -31,7 +31,7 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
 
     WorkerStorage(NodeRuntime runtime) {
         this.releases = runtime.getWorkerReleases();
-        this.store = new ChunkStore(runtime.getFileStore().resolvePath(""), readOptions(runtime.getConfiguration()));
+        this.store = new ChunkStore(runtime.getFileStore()::resolvePath, readOptions(runtime.getConfiguration()));
         this.invalidation = releases.addInvalidationListener(store::evictFiles);
         this.bufferRelease =
                 new BackgroundTask("scan-buffers", Duration.ofSeconds(20), store.getScanStore()::freeIdleBuffers);

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.file;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -13,6 +14,8 @@ public interface FileStore {
     /** Returns the location of a file for reading, whether or not it exists. */
     Path resolvePath(String name);
 
+    int getDiskCount();
+
     boolean containsFile(String name);
 
     PendingFile createFile(String name);
@@ -21,6 +24,9 @@ public interface FileStore {
 
     /** Returns an unused path for a library that writes by path; pass it to {@link #commitFile} or delete it. */
     Path createTemporaryPath();
+
+    /** Renames a file at or under a temporary path to {@code name}, without making it durable. */
+    void moveFile(Path temporaryPath, String name) throws IOException;
 
     /** Checksums a file written at a temporary path and commits it under {@code name}. */
     FileInfo commitFile(Path temporaryPath, String name);
@@ -34,6 +40,6 @@ public interface FileStore {
     /** Deletes the file or directory tree named {@code prefix}, if any. The prefix consists of whole path segments. */
     void deleteByPrefix(String prefix);
 
-    /** Returns the free bytes of the file system, less the headroom reserved for checkpoints and repair. */
+    /** Returns the free bytes of the healthy disks, less the headroom reserved for checkpoints and repair. */
     long getAvailableBytes();
 }

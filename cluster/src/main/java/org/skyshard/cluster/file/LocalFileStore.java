@@ -1,6 +1,8 @@
 package org.skyshard.cluster.file;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -13,40 +15,42 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 
-/** {@link FileStore} in the directory {@code files} of a data directory; {@code tmp} holds uncommitted files. */
+/** {@link FileStore} in one or more data directories. A file stays on the disk on which it was written. */
 public final class LocalFileStore implements FileStore {
-    private final Path root;
-    private final Path temporaryDirectory;
+    private final List<DataDirectory> directories;
     private final long reservedBytes;
+
+    /** Two moves of one name to different disks would otherwise delete each other's file. */
+    private final Striped<Lock> nameLocks = Striped.lock(64);
+
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
-    /** Opens the store and discards the uncommitted files of an earlier process. */
+    /** Opens a store of one directory, and discards the uncommitted files of an earlier process. */
     public LocalFileStore(Path dataDirectory, long reservedBytes) {
-        Path absoluteDirectory = dataDirectory.toAbsolutePath().normalize();
-        root = absoluteDirectory.resolve("files");
-        temporaryDirectory = absoluteDirectory.resolve("tmp");
+        this(List.of(new DataDirectory(dataDirectory).prepareDirectories()), reservedBytes);
+    }
+
+    /** {@code reservedBytes} applies to each directory. */
+    public LocalFileStore(List<DataDirectory> directories, long reservedBytes) {
+        this.directories = List.copyOf(directories);
         this.reservedBytes = reservedBytes;
-        try {
-            Files.createDirectories(root);
-            deleteTree(temporaryDirectory);
-            Files.createDirectories(temporaryDirectory);
-            syncPath(absoluteDirectory);
-            syncPath(absoluteDirectory.resolve(".."));
-        } catch (IOException failure) {
-            throw convertFailure(root.toString(), failure);
-        }
     }
 
     /** Forces a file's contents or a directory's entries to the disk. */
@@ -84,11 +88,28 @@ public final class LocalFileStore implements FileStore {
                 failure);
     }
 
-    /** The empty name resolves to the root of the store. */
+    @Override
+    public int getDiskCount() {
+        return directories.size();
+    }
+
+    /** Prefers a healthy disk, where the replacement of a failed disk's file is. */
     @Override
     public Path resolvePath(String name) {
-        Path path = root.resolve(name).normalize();
-        if (!path.startsWith(root)) {
+        if (directories.size() > 1) {
+            for (DataDirectory directory : Iterables.concat(listHealthyDirectories(), listResponsiveDirectories())) {
+                Path path = resolvePath(directory, name);
+                if (Files.exists(path)) {
+                    return path;
+                }
+            }
+        }
+        return resolvePath(listHealthyDirectories().getFirst(), name);
+    }
+
+    private static Path resolvePath(DataDirectory directory, String name) {
+        Path path = directory.root.resolve(name).normalize();
+        if (!path.startsWith(directory.root)) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "file name '" + name + "' is outside the file store");
         }
         return path;
@@ -106,7 +127,8 @@ public final class LocalFileStore implements FileStore {
 
     PendingFile createFile(String name, IoClass ioClass) {
         try {
-            return new LocalPendingFile(name, resolvePath(name), createTemporaryPath(), ioClass);
+            var _ = resolvePath(directories.getFirst(), name);
+            return new LocalPendingFile(name, createTemporaryPath(), ioClass);
         } catch (IOException failure) {
             throw convertFailure(name, failure);
         }
@@ -124,7 +146,34 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public Path createTemporaryPath() {
-        return temporaryDirectory.resolve(Long.toString(temporaryFileCount.incrementAndGet()));
+        long number = temporaryFileCount.incrementAndGet();
+        return chooseDirectory().temporaryDirectory.resolve(Long.toString(number));
+    }
+
+    @Override
+    public void moveFile(Path temporaryPath, String name) throws IOException {
+        Lock lock = nameLocks.get(name);
+        lock.lock();
+        try {
+            replaceFile(temporaryPath, name);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void replaceFile(Path temporaryPath, String name) throws IOException {
+        DataDirectory disk = findDirectory(temporaryPath);
+        Path destination = resolvePath(disk, name);
+        Files.createDirectories(destination.getParent());
+        Files.move(temporaryPath, destination, StandardCopyOption.ATOMIC_MOVE);
+        for (DataDirectory other : listHealthyDirectories()) {
+            Path replaced = resolvePath(other, name);
+            if (other != disk && Files.exists(replaced)) {
+                syncAncestors(destination);
+                Files.deleteIfExists(replaced);
+                syncAncestors(replaced);
+            }
+        }
     }
 
     @Override
@@ -132,7 +181,7 @@ public final class LocalFileStore implements FileStore {
         try {
             FileInfo file = readFileInfo(name, temporaryPath, IoClass.RESULT, _ -> {});
             syncPath(temporaryPath);
-            moveDurably(temporaryPath, resolvePath(name));
+            moveDurably(temporaryPath, name);
             return file;
         } catch (IOException failure) {
             throw convertFailure(name, failure);
@@ -172,15 +221,15 @@ public final class LocalFileStore implements FileStore {
     public void syncFiles(Collection<FileInfo> files) {
         Set<Path> paths = new LinkedHashSet<>();
         for (FileInfo file : files) {
-            for (Path path = resolvePath(file.name()); path != null && path.startsWith(root); path = path.getParent()) {
-                paths.add(path);
-            }
+            Path path = resolvePath(file.name());
+            paths.add(path);
+            paths.addAll(listAncestors(path));
         }
         for (Path path : paths) {
             try {
                 syncPath(path);
             } catch (IOException failure) {
-                throw convertFailure(root.relativize(path).toString(), failure);
+                throw convertFailure(findDirectory(path).root.relativize(path).toString(), failure);
             }
         }
     }
@@ -188,10 +237,12 @@ public final class LocalFileStore implements FileStore {
     @Override
     public List<String> listDirectory(String directory) {
         try {
-            return listEntries(resolvePath(directory)).stream()
-                    .map(path -> path.getFileName().toString())
-                    .sorted()
-                    .toList();
+            Set<String> names = new TreeSet<>();
+            visitCopies(
+                    directory,
+                    path -> listEntries(path)
+                            .forEach(entry -> names.add(entry.getFileName().toString())));
+            return List.copyOf(names);
         } catch (IOException failure) {
             throw convertFailure(directory, failure);
         }
@@ -199,12 +250,11 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public void deleteByPrefix(String prefix) {
-        Path path = resolvePath(prefix);
-        if (path.equals(root)) {
+        if (resolvePath(directories.getFirst(), prefix).equals(directories.getFirst().root)) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "prefix '" + prefix + "' names the whole file store");
         }
         try {
-            deleteTree(path);
+            visitCopies(prefix, LocalFileStore::deleteTree);
         } catch (IOException failure) {
             throw convertFailure(prefix, failure);
         }
@@ -212,7 +262,67 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public long getAvailableBytes() {
-        return Math.max(0, root.toFile().getUsableSpace() - reservedBytes);
+        return listHealthyDirectories().stream()
+                .mapToLong(this::getAvailableBytes)
+                .sum();
+    }
+
+    private long getAvailableBytes(DataDirectory directory) {
+        return Math.max(0, directory.getUsableBytes() - reservedBytes);
+    }
+
+    /** Chooses in proportion to the available bytes, so that the disks fill together. */
+    private DataDirectory chooseDirectory() {
+        List<DataDirectory> candidates = listHealthyDirectories();
+        DataDirectory chosen = candidates.getFirst();
+        long totalBytes = 0;
+        for (int index = 0; index < candidates.size() && candidates.size() > 1; index++) {
+            long bytes = getAvailableBytes(candidates.get(index));
+            totalBytes += bytes;
+            if (bytes > 0 && ThreadLocalRandom.current().nextLong(totalBytes) < bytes) {
+                chosen = candidates.get(index);
+            }
+        }
+        return chosen;
+    }
+
+    private List<DataDirectory> listHealthyDirectories() {
+        return preferDirectories(listResponsiveDirectories(), DataDirectory::isHealthy);
+    }
+
+    private List<DataDirectory> listResponsiveDirectories() {
+        return preferDirectories(directories, directory -> !directory.isHung());
+    }
+
+    /** Returns all if none is preferred, so that each operation reports its own failure. */
+    private static List<DataDirectory> preferDirectories(
+            List<DataDirectory> all, Predicate<DataDirectory> isPreferred) {
+        List<DataDirectory> preferred = all.stream().filter(isPreferred).toList();
+        return preferred.isEmpty() ? all : preferred;
+    }
+
+    private DataDirectory findDirectory(Path path) {
+        return directories.stream()
+                .filter(directory -> path.startsWith(directory.root) || path.startsWith(directory.temporaryDirectory))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(path + " is in no data directory"));
+    }
+
+    private interface PathVisitor {
+        void visitPath(Path path) throws IOException;
+    }
+
+    /** Visits a name on every disk, and ignores the errors of those that are known to have failed. */
+    private void visitCopies(String name, PathVisitor visitor) throws IOException {
+        for (DataDirectory directory : listResponsiveDirectories()) {
+            try {
+                visitor.visitPath(resolvePath(directory, name));
+            } catch (IOException failure) {
+                if (listHealthyDirectories().contains(directory)) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     private static List<Path> listEntries(Path directory) throws IOException {
@@ -238,20 +348,32 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    private void moveDurably(Path source, Path destination) throws IOException {
-        Files.createDirectories(destination.getParent());
-        Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
-        // Every ancestor is synced, because a concurrent writer may have created one without having synced it yet.
-        for (Path directory = destination.getParent();
-                directory != null && directory.startsWith(root);
-                directory = directory.getParent()) {
+    private void moveDurably(Path source, String name) throws IOException {
+        moveFile(source, name);
+        syncAncestors(resolvePath(findDirectory(source), name));
+    }
+
+    /** Syncs all of them, because a concurrent writer may have created one without having synced it yet. */
+    private void syncAncestors(Path path) throws IOException {
+        for (Path directory : listAncestors(path)) {
             syncPath(directory);
         }
     }
 
+    private List<Path> listAncestors(Path path) {
+        Path root = findDirectory(path).root;
+        List<Path> ancestors = new ArrayList<>();
+        for (Path directory = path.getParent();
+                directory != null && directory.startsWith(root);
+                directory = directory.getParent()) {
+            ancestors.add(directory);
+        }
+        return ancestors;
+    }
+
     private final class LocalPendingFile extends PendingFile {
         private final String name;
-        private final Path destination;
+
         private final Path temporaryPath;
         private final FileChannel channel;
         private final CRC32C checksum = new CRC32C();
@@ -259,9 +381,9 @@ public final class LocalFileStore implements FileStore {
         /** After a failed write the file has a gap, so it must not be committed. */
         private boolean writeFailed;
 
-        LocalPendingFile(String name, Path destination, Path temporaryPath, IoClass ioClass) throws IOException {
+        LocalPendingFile(String name, Path temporaryPath, IoClass ioClass) throws IOException {
             this.name = name;
-            this.destination = destination;
+
             this.temporaryPath = temporaryPath;
             channel = DiskFiles.openChannel(
                     temporaryPath, ioClass, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -297,7 +419,7 @@ public final class LocalFileStore implements FileStore {
                 FileInfo file = new FileInfo(name, channel.size(), (int) checksum.getValue());
                 channel.force(true);
                 channel.close();
-                moveDurably(temporaryPath, destination);
+                moveDurably(temporaryPath, name);
                 return file;
             } catch (IOException failure) {
                 throw convertFailure(name, failure);

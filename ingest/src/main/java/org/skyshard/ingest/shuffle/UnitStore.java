@@ -47,6 +47,10 @@ public final class UnitStore {
                 .toList();
     }
 
+    public void addOutput(Path temporaryPath, PhaseKey key, long fingerprint) throws IOException {
+        files.moveFile(temporaryPath, getName(key, fingerprint));
+    }
+
     public Path resolvePath(PhaseKey key, long fingerprint) {
         return files.resolvePath(getName(key, fingerprint));
     }

@@ -2,9 +2,7 @@ package org.skyshard.ingest.unit;
 
 import io.grpc.Context;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -95,10 +93,10 @@ public final class UnitRunner {
                 if (isLarge) {
                     LocalFileStore.syncPath(temporaryPath);
                 }
-                moveFile(temporaryPath, files.resolvePath(file.name()));
+                files.moveFile(temporaryPath, file.name());
             }
             resources.checkCancelled();
-            moveFile(outputPath, store.resolvePath(phase.getContext().getKey(), request.getFingerprint()));
+            store.addOutput(outputPath, phase.getContext().getKey(), request.getFingerprint());
             runtime.getCounters().getCounter("ingest_units_run").increment();
             return result;
         }
@@ -129,11 +127,6 @@ public final class UnitRunner {
             }
             throw e;
         }
-    }
-
-    private static void moveFile(Path source, Path target) throws IOException {
-        Files.createDirectories(target.getParent());
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static UnitResult computeResult(

@@ -1,0 +1,99 @@
+package org.skyshard.cluster;
+
+import com.google.common.base.Splitter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.skyshard.cluster.file.DataDirectory;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's locked data directories and their watchdogs. */
+final class NodeDisks implements Subscription {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeDisks.class);
+
+    private final List<DataDirectory> directories = new ArrayList<>();
+    private final Deque<Subscription> resources = new ArrayDeque<>();
+    private int configuredCount = 1;
+
+    /** An extra directory that cannot be used is left out, so that a worker with a failed disk starts. */
+    NodeDisks(NodeConfiguration configuration) {
+        try {
+            addDirectory(configuration.dataDirectory());
+            if (configuration.role() == NodeRole.WORKER) {
+                Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToStream(configuration.settings().getString("disk.extra_directories", ""))
+                        .map(name -> Path.of(name).normalize())
+                        .distinct()
+                        .forEach(parent -> addExtraDirectory(parent, configuration.id()));
+            }
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    List<DataDirectory> getDirectories() {
+        return directories;
+    }
+
+    long countFailedDirectories() {
+        return configuredCount
+                - directories.stream().filter(DataDirectory::isHealthy).count();
+    }
+
+    /** {@code hangListener} receives whether every disk hangs. */
+    void startWatchdogs(Duration timeout, Consumer<Boolean> hangListener) {
+        for (DataDirectory directory : directories) {
+            resources.push(new DiskWatchdog(directory, timeout, hung -> {
+                synchronized (this) {
+                    directory.setHung(hung);
+                    hangListener.accept(directories.stream().allMatch(DataDirectory::isHung));
+                }
+            }));
+        }
+    }
+
+    @Override
+    public void close() {
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+
+    private void addExtraDirectory(Path parent, String nodeId) {
+        if (!parent.isAbsolute()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "setting disk.extra_directories must list absolute paths, but has '" + parent + "'");
+        }
+        configuredCount++;
+        // Creating it could fill the root file system, under the mount point of an absent disk.
+        if (!Files.isDirectory(parent)) {
+            LOG.warn("starting without extra directory {}, which does not exist", parent);
+            return;
+        }
+        try {
+            addDirectory(parent.resolve(nodeId));
+        } catch (SkyshardException failure) {
+            if (failure.getCode() == ErrorCode.CONFLICT) {
+                throw failure;
+            }
+            LOG.warn("starting without extra directory {}: {}", parent, failure.getMessage());
+        }
+    }
+
+    private void addDirectory(Path path) {
+        resources.push(DirectoryLock.lockDirectory(path));
+        directories.add(new DataDirectory(path).prepareDirectories());
+    }
+}
