@@ -87,6 +87,9 @@ public final class PlanFormatter {
         return constraint.getTable() + " by "
                 + switch (constraint.getKindCase()) {
                     case ROUTED -> "the rows of stage " + constraint.getRouted().getStage();
+                    case SAMPLE ->
+                        "a sample of " + constraint.getSample().getFraction() + " in blocks of "
+                                + constraint.getSample().getBlockRowCount() + " row(s)";
                     case IDS -> constraint.getIds().getValuesCount() + " ID(s)";
                     case RANGE -> {
                         ColumnRange range = constraint.getRange();

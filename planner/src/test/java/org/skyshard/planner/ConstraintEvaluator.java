@@ -3,12 +3,15 @@ package org.skyshard.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.plan.BlockSample;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.ScanConstraint;
@@ -19,7 +22,8 @@ final class ConstraintEvaluator {
     private ConstraintEvaluator() {}
 
     /** Returns true if the parent row, or the chunk's orphans for an index equal to the row count, must be scanned. */
-    static boolean isNeeded(InMemoryRelease release, InMemoryRelease.Chunk chunk, Stage stage, int parentIndex) {
+    static boolean isNeeded(InMemoryRelease release, int chunkId, Stage stage, int parentIndex) {
+        InMemoryRelease.Chunk chunk = release.getChunks().get(chunkId);
         return stage.getConstraintsList().stream()
                 .filter(constraint -> !constraint.hasRouted())
                 .allMatch(constraint -> {
@@ -27,12 +31,18 @@ final class ConstraintEvaluator {
                     assertThat(table.schema().getSliceTable()).isEqualTo(stage.getSliceTable());
                     List<List<Object>> rows = chunk.rows().get(constraint.getTable());
                     int[] offsets = chunk.childOffsets().get(constraint.getTable());
-                    List<List<Object>> candidates = offsets == null
-                            ? rows.subList(parentIndex, Math.min(rows.size(), parentIndex + 1))
-                            : rows.subList(
+                    IntStream candidates = offsets == null
+                            ? IntStream.range(parentIndex, Math.min(rows.size(), parentIndex + 1))
+                            : IntStream.range(
                                     offsets[parentIndex],
                                     parentIndex + 1 < offsets.length ? offsets[parentIndex + 1] : rows.size());
-                    return candidates.stream().anyMatch(row -> satisfies(table, row, constraint));
+                    if (constraint.hasSample()) {
+                        BlockSample message = constraint.getSample();
+                        RowSample sample =
+                                new RowSample(message.getSeed(), message.getFraction(), message.getBlockRowCount());
+                        return candidates.anyMatch(row -> sample.containsBlock(chunkId, row / sample.blockRowCount()));
+                    }
+                    return candidates.anyMatch(row -> satisfies(table, rows.get(row), constraint));
                 });
     }
 

@@ -139,9 +139,8 @@ public final class PlanRunner implements FragmentContext {
                                 outputs.get(input.getStage()).get(chunkId).isEmpty())) {
                     continue;
                 }
-                InMemoryRelease.Chunk chunk = release.getChunks().get(chunkId);
                 ChunkData data = release.openChunk(chunkId);
-                for (Slice slice : cutSlices(stage, chunk)) {
+                for (Slice slice : cutSlices(stage, chunkId)) {
                     FragmentInstance instance = instances.get(random.nextInt(INSTANCE_COUNT));
                     scan.execute(data, slice, List.of(instance));
                     if (instance.getFailure() != null || random.nextInt(20) == 0) {
@@ -155,11 +154,15 @@ public final class PlanRunner implements FragmentContext {
         }
     }
 
-    private List<Slice> cutSlices(Stage stage, InMemoryRelease.Chunk chunk) {
-        int rowCount = chunk.rows().get(stage.getSliceTable()).size();
+    private List<Slice> cutSlices(Stage stage, int chunkId) {
+        int rowCount = release.getChunks()
+                .get(chunkId)
+                .rows()
+                .get(stage.getSliceTable())
+                .size();
         List<Slice> slices = new ArrayList<>();
         for (int index = 0; index <= rowCount; index++) {
-            if (ConstraintEvaluator.isNeeded(release, chunk, stage, index)) {
+            if (ConstraintEvaluator.isNeeded(release, chunkId, stage, index)) {
                 boolean extendsLast = !slices.isEmpty() && slices.getLast().endRow() == index && random.nextInt(25) > 0;
                 int firstRow = extendsLast ? slices.removeLast().firstRow() : index;
                 slices.add(

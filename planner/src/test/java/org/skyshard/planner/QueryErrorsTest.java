@@ -38,6 +38,11 @@ class QueryErrorsTest {
             SELECT ra >> 1 FROM object | SHIFT_RIGHT
             SELECT 1 >> FROM object | syntax error
             SELECT EPOCH_PROP_POS(1, 2, 3) | target_epoch), not 3 argument(s)
+            SELECT ra FROM object TABLESAMPLE SYSTEM (101) | must be in [0, 100], not 101
+            SELECT ra FROM object TABLESAMPLE BERNOULLI (1) | line 1, column 23: expected TABLESAMPLE SYSTEM (percentage)
+            SELECT ra FROM object TABLESAMPLE SYSTEM (1) REPEATABLE (0.5) | an unsigned integer
+            SELECT ra FROM (SELECT ra FROM object) o TABLESAMPLE SYSTEM (1) | must follow a table name
+            WITH w AS (SELECT 1) SELECT * FROM w TABLESAMPLE SYSTEM (1) | w is a WITH query
             SELECT x.ra FROM object | line 1, column 8: unknown column x.ra: no table is named x
             SELECT ra FROM object, detection | line 1, column 8: column ra is ambiguous
             SELECT 1 FROM objects | line 1, column 15: unknown table objects; available: object, detection

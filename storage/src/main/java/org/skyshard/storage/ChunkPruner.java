@@ -60,7 +60,7 @@ public final class ChunkPruner {
             switch (constraint) {
                 case RowConstraint.Regions regions -> chunks.and(findRegionChunks(regions));
                 case RowConstraint.Range range -> removeChunksOutsideRange(range, chunks);
-                case RowConstraint.Ids _, RowConstraint.Rows _ -> {}
+                case RowConstraint.Ids _, RowConstraint.Rows _, RowConstraint.Sample _ -> {}
             }
         }
         return chunks;

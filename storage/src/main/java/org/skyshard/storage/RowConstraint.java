@@ -1,6 +1,7 @@
 package org.skyshard.storage;
 
 import java.util.List;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.SkyRegion;
 
 /**
@@ -24,4 +25,7 @@ public sealed interface RowConstraint {
 
     /** The column is not NULL, and its value converted to double is in the closed range. */
     record Range(String table, int column, double minimum, double maximum) implements RowConstraint {}
+
+    /** The row is in the sample. Prunes only within a chunk. */
+    record Sample(String table, RowSample sample) implements RowConstraint {}
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.CoordinateRange;
@@ -56,6 +57,7 @@ final class RowPruner {
                 }
             }
             case RowConstraint.Ids ids -> collectIdRows(ids.keys(), rows);
+            case RowConstraint.Sample(String table, RowSample sample) -> collectSampleRows(table, sample, rows);
             case RowConstraint.Range range -> collectRangeRows(range, rows);
             case RowConstraint.Regions regions -> collectRegionRows(regions, rows);
         }
@@ -84,14 +86,30 @@ final class RowPruner {
             return;
         }
         PageDirectory pages = visit.getParquetTable(range.table()).getDirectory();
-        boolean child = visit.getSchema(range.table()).kind() == TableKind.CHILD;
         for (int page = 0; page < pages.getPageCount(); page++) {
             if (pages.getMinimum(range.column(), page) <= range.maximum()
                     && pages.getMaximum(range.column(), page) >= range.minimum()) {
-                int first = pages.getFirstRow(page);
-                int last = pages.getFirstRow(page + 1) - 1;
-                rows.set(child ? pages.findParent(first) : first, (child ? pages.findParent(last) : last) + 1);
+                selectParents(range.table(), pages.getFirstRow(page), pages.getFirstRow(page + 1), rows);
             }
+        }
+    }
+
+    private void collectSampleRows(String table, RowSample sample, BitSet rows) {
+        int rowCount = visit.getPart(table).getRows().getRowCount();
+        for (int firstRow = 0; firstRow < rowCount; firstRow += sample.blockRowCount()) {
+            if (sample.containsBlock(visit.getChunkId(), firstRow / sample.blockRowCount())) {
+                selectParents(table, firstRow, Math.min(rowCount, firstRow + sample.blockRowCount()), rows);
+            }
+        }
+    }
+
+    /** Selects the rows {@code [firstRow, endRow)} of {@code table} or, if it is a child, their parents. */
+    private void selectParents(String table, int firstRow, int endRow, BitSet rows) {
+        if (visit.getSchema(table).kind() == TableKind.CHILD) {
+            PageDirectory pages = visit.getParquetTable(table).getDirectory();
+            rows.set(pages.findParent(firstRow), pages.findParent(endRow - 1) + 1);
+        } else {
+            rows.set(firstRow, endRow);
         }
     }
 

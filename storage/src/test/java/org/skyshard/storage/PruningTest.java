@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
@@ -74,6 +75,15 @@ class PruningTest {
                     new CoordinateRange(-INFINITY, INFINITY, dec - size, dec),
                     row -> row.dec() >= dec - size && row.dec() <= dec);
         }
+    }
+
+    @Test
+    void keepsEveryRowOfASample() {
+        RowSample sample = new RowSample(3, 0.1, 64);
+        Map<Integer, List<Slice>> slices = checkConstraint(
+                new RowConstraint.Sample("star", sample),
+                row -> sample.containsBlock(row.chunkId(), row.parentRow() / 64));
+        assertThat(countParentRows(slices)).isBetween(1, release.parents.size() / 4);
     }
 
     @Test

@@ -123,7 +123,7 @@ final class ChunkSelector {
                         * (routing.hasCircle()
                                 ? Math.PI * Math.pow(routing.getCircle().getRadius(), 2)
                                 : SKY_SQUARE_DEGREES / Math.max(1, tableRowCount));
-            case IDS, RANGE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
+            case IDS, RANGE, SAMPLE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
         };
     }
 
@@ -134,7 +134,7 @@ final class ChunkSelector {
                 case IDS -> constraint.getIds().getValuesCount();
                 case REGIONS -> constraint.getRegions().getRegionsCount();
                 case ROUTED -> constraint.getRouted().getEstimatedRowCount();
-                case RANGE, KIND_NOT_SET -> 0;
+                case RANGE, SAMPLE, KIND_NOT_SET -> 0;
             };
             // The chunks of a routed input are not known yet.
             long chunkCount = constraint.hasRouted() ? targetCount : chunks.getCardinality();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.SkyPolygon;
@@ -70,6 +71,13 @@ public final class RowConstraints {
                         constraint.getRange().getColumn(),
                         constraint.getRange().getMinimum(),
                         constraint.getRange().getMaximum());
+            case SAMPLE ->
+                new RowConstraint.Sample(
+                        table,
+                        new RowSample(
+                                constraint.getSample().getSeed(),
+                                constraint.getSample().getFraction(),
+                                constraint.getSample().getBlockRowCount()));
             case ROUTED, KIND_NOT_SET ->
                 throw new IllegalArgumentException(
                         "the constraint on " + table + " has kind " + constraint.getKindCase());

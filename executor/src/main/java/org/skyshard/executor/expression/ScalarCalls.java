@@ -3,13 +3,16 @@ package org.skyshard.executor.expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.ControlKernels;
 import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.HealpixKernel;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.SampleKernel;
 import org.skyshard.executor.kernel.ShiftKernels;
 import org.skyshard.executor.kernel.StringKernels;
 import org.skyshard.executor.kernel.TimestampKernels;
@@ -33,6 +36,7 @@ final class ScalarCalls {
                         .orElseThrow();
             case SHIFT_LEFT, SHIFT_RIGHT ->
                 graph.applyOperation(function, ShiftKernels.createShift(function), widenAll(arguments));
+            case IN_SAMPLE -> createSampleTest(arguments);
             case RANDOM -> graph.applyOperation(function, ControlKernels.createRandom(), arguments);
             case CONCAT,
                     LOWER,
@@ -86,6 +90,18 @@ final class ScalarCalls {
                         Comparisons.create(comparison, left, right),
                         Conditions.createComplement(Conditions.createIsNotNull(left))));
         return Conditions.createCase(List.of(prefersRight, right, left));
+    }
+
+    private static Node createSampleTest(Node[] arguments) {
+        RowSample sample = new RowSample(
+                getNumber(arguments[1]).longValue(),
+                getNumber(arguments[2]).doubleValue(),
+                getNumber(arguments[3]).intValue());
+        return arguments[0].graph.applyOperation(sample, SampleKernel.createOperation(sample), arguments[0]);
+    }
+
+    private static Number getNumber(Node literal) {
+        return (Number) Objects.requireNonNull(((ConstantNode) literal).value);
     }
 
     private static Node createHealpixIndex(Node[] arguments) {

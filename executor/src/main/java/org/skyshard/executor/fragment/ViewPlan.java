@@ -58,7 +58,8 @@ final class ViewPlan {
 
     ViewPlan(Stage stage, FragmentContext context) {
         sliceTable = stage.getSliceTable();
-        readsFewRows = stage.getConstraintsList().stream().anyMatch(constraint -> !constraint.hasRange());
+        readsFewRows = stage.getConstraintsList().stream()
+                .anyMatch(constraint -> !constraint.hasRange() && !constraint.hasSample());
         this.context = context;
         scansChunks = stage.getKind() == Stage.Kind.CHUNKS;
         memory = new MemoryReservation(context.getMemory());

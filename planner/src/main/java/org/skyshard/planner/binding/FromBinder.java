@@ -17,6 +17,7 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlTableRef;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
@@ -92,6 +93,14 @@ final class FromBinder {
         if (node instanceof SqlIdentifier name) {
             BoundQuery commonTable = name.isSimple() ? parent.findCommonTable(name.getSimple()) : null;
             return commonTable == null ? queries.getTables().bindTable(name) : qualify(commonTable.copyColumns(), name);
+        }
+        if (node instanceof SqlTableRef sampled) {
+            SqlIdentifier name = sampled.operand(0);
+            if (name.isSimple() && parent.findCommonTable(name.getSimple()) != null) {
+                throw SqlErrors.create(name, "TABLESAMPLE needs a table, but " + name + " is a WITH query");
+            }
+            SqlCall hint = (SqlCall) sampled.<SqlNodeList>operand(1).getFirst();
+            return ExpressionBinder.reportAt(hint, () -> SampleBinder.bindSample(queries, name, hint));
         }
         if (node.getKind() == SqlKind.AS) {
             List<SqlNode> operands = ((SqlCall) node).getOperandList();

@@ -115,7 +115,7 @@ final class TableResolver {
         } else if (from instanceof SqlJoin join) {
             collectUnqualifiedTables(join.getLeft(), names);
             collectUnqualifiedTables(join.getRight(), names);
-        } else if (from != null && from.getKind() == SqlKind.AS) {
+        } else if (from != null && (from.getKind() == SqlKind.AS || from.getKind() == SqlKind.TABLE_REF)) {
             collectUnqualifiedTables(((SqlCall) from).operand(0), names);
         }
     }

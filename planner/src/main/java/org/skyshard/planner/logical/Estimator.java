@@ -100,6 +100,7 @@ public final class Estimator {
             case IS_NULL -> estimateNullFraction(relation, call.getArgument(0));
             case NOT, NOT_EQUAL, IS_NOT_NULL -> 1;
             case POLYGON_CONTAINS -> POLYGON_SELECTIVITY;
+            case IN_SAMPLE -> Constant.getNumber(call.getArgument(2));
             default -> DEFAULT_SELECTIVITY;
         };
     }

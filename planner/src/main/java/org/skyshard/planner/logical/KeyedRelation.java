@@ -56,9 +56,7 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
             }
         }
         Column key = new Column(ValueType.BIGINT);
-        Map<Column, Integer> indexes = new LinkedHashMap<>(scan.indexes());
-        indexes.put(key, Relation.Scan.ROW_ID);
-        return new KeyedRelation(new Relation.Scan(table, indexes, scan.batches()), List.of(key));
+        return new KeyedRelation(scan.addRowId(key), List.of(key));
     }
 
     private static KeyedRelation addValuesKey(Relation.Values values) {

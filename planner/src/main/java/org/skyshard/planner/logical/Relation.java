@@ -1,6 +1,7 @@
 package org.skyshard.planner.logical;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.common.schema.TableSchema;
@@ -55,6 +56,13 @@ public sealed interface Relation {
     record Scan(TableSchema table, Map<Column, Integer> indexes, List<Batch> batches) implements Leaf {
         /** The index of a virtual BIGINT column that identifies the row. It is the scan's last column. */
         public static final int ROW_ID = Integer.MAX_VALUE;
+
+        /** The scan must not have a row ID column yet. */
+        public Scan addRowId(Column rowId) {
+            Map<Column, Integer> extended = new LinkedHashMap<>(indexes);
+            extended.put(rowId, ROW_ID);
+            return new Scan(table, extended, batches);
+        }
 
         @Override
         public List<Column> getColumns() {

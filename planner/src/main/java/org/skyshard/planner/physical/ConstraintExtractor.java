@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.sky.Sphere;
+import org.skyshard.plan.BlockSample;
 import org.skyshard.plan.ColumnRange;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.IdList;
@@ -48,6 +49,7 @@ final class ConstraintExtractor {
             if (conjunct instanceof Call call) {
                 addRegionOrIds(call, constraints);
                 addRange(call, ranges);
+                addSample(call, constraints);
             }
         }
         ranges.forEach((source, range) -> {
@@ -155,11 +157,24 @@ final class ConstraintExtractor {
         }
     }
 
+    private void addSample(Call call, List<ScanConstraint> constraints) {
+        Distribution.StoredColumn source =
+                call.function() == Function.IN_SAMPLE ? chunked.findSource(call.getArgument(0)) : null;
+        if (source != null && source.inSlice() && call.getArgument(1) instanceof Constant(var _, Long seed)) {
+            constraints.add(createConstraint(source)
+                    .setSample(BlockSample.newBuilder()
+                            .setSeed(seed)
+                            .setFraction(Constant.getNumber(call.getArgument(2)))
+                            .setBlockRowCount((int) Constant.getNumber(call.getArgument(3))))
+                    .build());
+        }
+    }
+
     /** A disjunction has a constraint only if each disjunct has one of the same kind on the same table. */
     private void addUnions(List<Scalar> disjuncts, List<ScanConstraint> constraints) {
         List<ScanConstraint.Builder> unions = new ArrayList<>();
         extract(disjuncts.getFirst()).stream()
-                .filter(constraint -> !constraint.hasRange())
+                .filter(constraint -> constraint.hasIds() || constraint.hasRegions())
                 .forEach(constraint -> unions.add(constraint.toBuilder()));
         for (int index = 1; index < disjuncts.size() && !unions.isEmpty(); index++) {
             List<ScanConstraint> alternatives = extract(disjuncts.get(index));

@@ -110,6 +110,7 @@ sealed interface Distribution {
      * A column of a chunked table.
      *
      * @param scan identifies the scan, because a self-join has two rows of one table
+     * @param index the index in the table, or {@code Relation.Scan.ROW_ID}
      * @param inSlice false on the right of an overlap join
      * @param displacementDegrees a bound on the row's distance from its slice's parent row, if the table is partitioned
      */

@@ -51,7 +51,8 @@ final class JoinRouting {
     Result route(Fragment build) {
         boolean isLargeClientTable = rowCount > stages.getOptions().constantRows()
                 && Relations.contains(inputs.join().right(), this::isClientTable);
-        boolean isPruned = probe.constraints().stream().anyMatch(constraint -> !constraint.hasRange());
+        boolean isPruned =
+                probe.constraints().stream().anyMatch(constraint -> !constraint.hasRange() && !constraint.hasSample());
         if (!isLargeClientTable && (isPruned || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
             return null;
         }

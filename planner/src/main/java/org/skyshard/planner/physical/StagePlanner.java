@@ -154,8 +154,9 @@ public final class StagePlanner {
             case PARTITIONED, CHILD -> {
                 Object identity = new Object();
                 Map<Column, Distribution.StoredColumn> sources = new HashMap<>();
-                storedColumns.forEach((column, index) ->
-                        sources.put(column, new Distribution.StoredColumn(identity, table, index, true, 0)));
+                scan.indexes()
+                        .forEach((column, index) ->
+                                sources.put(column, new Distribution.StoredColumn(identity, table, index, true, 0)));
                 yield new Distribution.Chunked(table.getSliceTable(), sources, true, List.of());
             }
         };

@@ -173,7 +173,7 @@ final class Keywords {
             QUALIFY,
             RECURSIVE);
     /** The grammar accepts these as identifiers too. */
-    private static final Set<Integer> UNRESERVED_KEYWORDS =
+    static final Set<Integer> UNRESERVED_KEYWORDS =
             Set.of(NULLS, FIRST, LAST, SETS, UNBOUNDED, PRECEDING, FOLLOWING, EXCLUDE, OTHERS, TIES, IGNORE, RESPECT);
 
     private Keywords() {}

@@ -82,6 +82,9 @@ final class TokenAdapter {
 
     /** Returns the number of tokens consumed. */
     private int adaptToken(int index) {
+        if (SampleSyntax.startsClause(input, index)) {
+            return SampleSyntax.rewriteClause(input, index, output);
+        }
         Token token = input.get(index);
         if (Keywords.isWord(token) && !Keywords.isKeyword(input, index, getOwner())) {
             token.kind = IDENTIFIER;

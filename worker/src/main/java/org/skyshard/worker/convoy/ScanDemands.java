@@ -25,7 +25,7 @@ public final class ScanDemands {
     /** Returns the constraints that prune rows without reading a page or an input. */
     private static List<RowConstraint> collectConstraints(Stage stage) {
         return stage.getConstraintsList().stream()
-                .filter(constraint -> constraint.hasRange() || constraint.hasRegions())
+                .filter(constraint -> constraint.hasRange() || constraint.hasRegions() || constraint.hasSample())
                 .map(RowConstraints::convert)
                 .toList();
     }
