@@ -29,6 +29,12 @@ public record TableSchema(
         statistics = List.copyOf(statistics);
     }
 
+    /** Omits the columns, since planning hashes tables that have a thousand. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+
     /** Returns the name of the partitioned table whose rows determine this table's chunks and slices. */
     public String getSliceTable() {
         return kind == TableKind.CHILD ? parent : name;

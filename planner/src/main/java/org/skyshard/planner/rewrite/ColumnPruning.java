@@ -92,8 +92,12 @@ final class ColumnPruning {
     }
 
     private static <T> Map<Column, T> retain(Map<Column, T> map, Set<Column> required) {
-        Map<Column, T> retained = new LinkedHashMap<>(map);
-        retained.keySet().retainAll(required);
+        Map<Column, T> retained = new LinkedHashMap<>();
+        map.forEach((column, value) -> {
+            if (required.contains(column)) {
+                retained.put(column, value);
+            }
+        });
         return retained;
     }
 }
