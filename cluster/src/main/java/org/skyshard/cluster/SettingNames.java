@@ -17,6 +17,7 @@ public final class SettingNames {
             "http.url",
             "job.replication",
             "job.retention",
+            "job.scrub_bytes_per_second",
             "job.sweep_interval",
             "job.verification_interval",
             "load.segment_bytes",

@@ -35,6 +35,7 @@ import org.skyshard.tap.protocol.JobReadRoutes;
 import org.skyshard.tap.protocol.JobWriteRoutes;
 import org.skyshard.tap.protocol.ProtocolContext;
 import org.skyshard.tap.protocol.QuotaEnforcer;
+import org.skyshard.tap.protocol.ResultRoutes;
 import org.skyshard.tap.protocol.ResultSender;
 import org.skyshard.tap.protocol.SyncRoutes;
 import org.skyshard.tap.protocol.UploadReader;
@@ -94,13 +95,16 @@ public final class TapServer implements AutoCloseable {
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
-                new ResultSender(addResource(new ResultStreamer(
-                        Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-                        new BufferBudget(configuration.getDownloadMemoryLimit()),
-                        configuration.getIdleTimeout().dividedBy(40)))),
+                new ResultSender(
+                        addResource(new ResultStreamer(
+                                Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+                                new BufferBudget(configuration.getDownloadMemoryLimit()),
+                                configuration.getIdleTimeout().dividedBy(40))),
+                        backend.getJobService()),
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
+        backend.getJobService().setByteQuotas(context.quotas()::getByteLimit);
         backend.getJobService().setOutcomeListener(context.recorder()::recordJobOutcome);
         Router router = new Router(
                 authenticator,
@@ -113,7 +117,8 @@ public final class TapServer implements AutoCloseable {
                 context.recorder()::countResponse);
         List.of(
                         new SyncRoutes(backend.getQueryService(), addResource(new DisconnectMonitor()), context),
-                        new JobReadRoutes(backend.getJobService(), backend.getQueryService(), context),
+                        new JobReadRoutes(backend.getJobService()),
+                        new ResultRoutes(backend, context),
                         new JobWriteRoutes(backend.getJobService(), context),
                         new VosiRoutes(
                                 backend, new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes)),

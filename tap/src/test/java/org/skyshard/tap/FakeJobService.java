@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -37,6 +40,9 @@ final class FakeJobService implements JobService {
 
     static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
+    static final int STORED_ROW_BYTES = 1000;
+
+    final Map<String, byte[]> attachments = new ConcurrentHashMap<>();
     private final QueryService queryService;
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
     private int createdCount;
@@ -47,6 +53,19 @@ final class FakeJobService implements JobService {
 
     @Override
     public void setOutcomeListener(Consumer<JobOutcome> listener) {}
+
+    @Override
+    public void setByteQuotas(Function<String, OptionalLong> limitsByUser) {}
+
+    @Override
+    public void writeAttachment(String id, String name, byte[] data) {
+        attachments.put(id + "/" + name, data);
+    }
+
+    @Override
+    public Optional<byte[]> readAttachment(String id, String name) {
+        return Optional.ofNullable(attachments.get(id + "/" + name));
+    }
 
     @Override
     public synchronized JobStatus createJob(
@@ -79,6 +98,7 @@ final class FakeJobService implements JobService {
                 job.duration,
                 job.result == null ? "" : job.result.getRelease(),
                 job.result == null ? 0 : job.result.getRowCount(),
+                job.result == null ? 0 : job.result.getRowCount() * STORED_ROW_BYTES,
                 job.error);
     }
 

@@ -8,6 +8,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowRangeSource;
 
 /** A result in memory. Reading it fails after the last batch if {@code failing} is true. */
 record FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overflow, boolean failing)
@@ -37,7 +38,11 @@ record FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overf
     }
 
     @Override
-    public BatchSource openRows() {
+    public BatchSource openRows(long firstRow, long rowCount) {
+        return new RowRangeSource(openBatches(), firstRow, rowCount);
+    }
+
+    private BatchSource openBatches() {
         Iterator<Batch> iterator = batches.iterator();
         return () -> {
             if (!iterator.hasNext() && failing) {

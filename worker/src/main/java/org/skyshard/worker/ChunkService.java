@@ -18,6 +18,7 @@ import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
@@ -79,21 +80,23 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     public void persistPartial(PersistPartialRequest request, StreamObserver<PersistPartialResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
             PartialFile partial = scopes.getFile(request.getQueryId(), request.getName());
-            Path link = Files.createLink(fileStore.createTemporaryPath(), partial.path());
+            // A hard link must be on the disk of its target.
+            Path linkName = fileStore.createTemporaryPath().getFileName();
+            Path link = Files.createLink(partial.path().resolveSibling(linkName), partial.path());
             // The disk writes while the frames and the whole file are checksummed.
             Future<?> sync = diskThreads.submit(() -> {
                 LocalFileStore.syncPath(partial.path());
                 return null;
             });
-            Future<?> verification = diskThreads.submit(partial::verifyFrames);
+            Future<FrameIndex> index = diskThreads.submit(partial::indexFrames);
             FileInfo file = diskThreads
                     .submit(() -> fileStore.commitFile(link, request.getFileName()))
                     .get();
             sync.get();
-            verification.get();
             return PersistPartialResponse.newBuilder()
                     .setSizeBytes(file.sizeBytes())
                     .setChecksum(file.checksum())
+                    .setIndex(index.get())
                     .build();
         });
     }

@@ -1,12 +1,18 @@
 package org.skyshard.cli.job;
 
 import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.query.ConnectionOptions;
 import org.skyshard.cli.query.JobWaiter;
 import org.skyshard.cli.query.OutputOptions;
 import org.skyshard.cli.query.TextTable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +29,18 @@ public final class JobCommand {
         String getJobId() {
             return idOrUrl.replaceFirst("^https?://.*/async/([^/]+).*", "$1");
         }
+    }
+
+    static final class DirectoryOptions {
+        @Option(
+                names = {"-d", "--output-directory"},
+                paramLabel = "DIRECTORY",
+                description =
+                        "Download the result in parts (default format: parquet) through all coordinators. The files appear in this new or empty directory only once all are complete; repeat the command to continue after a failure.")
+        private @Nullable Path outputDirectory;
+
+        @Option(names = "--connections", paramLabel = "N", description = "Parts to download at once; default: 8.")
+        private int connectionCount = 8;
     }
 
     @Command(name = "list", mixinStandardHelpOptions = true, description = "List your jobs, newest first.")
@@ -53,7 +71,26 @@ public final class JobCommand {
     }
 
     @Command(name = "result", mixinStandardHelpOptions = true, description = "Wait for a job and write its result.")
-    void writeResult(@Mixin ConnectionOptions connection, @Mixin OutputOptions output, @Mixin JobArgument argument) {
+    void writeResult(
+            @Mixin ConnectionOptions connection,
+            @Mixin OutputOptions output,
+            @Mixin DirectoryOptions parts,
+            @Mixin JobArgument argument)
+            throws IOException, InterruptedException {
+        if (parts.connectionCount < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "--connections must be at least 1, but is " + parts.connectionCount);
+        }
+        if (parts.outputDirectory != null) {
+            PartDownloader downloader =
+                    new PartDownloader(argument.getJobId(), output.getPartFormat(), parts.outputDirectory);
+            try (TapClient client = connection.createClient()) {
+                JobWaiter.waitForCompletion(client, argument.getJobId());
+                ResultPartList list = downloader.downloadParts(client, parts.connectionCount);
+                OutputOptions.printSummary(list.release(), list.rowCount(), list.overflow());
+            }
+            return;
+        }
         String format = output.getResponseFormat();
         try (TapClient client = connection.createClient()) {
             JobWaiter.waitForCompletion(client, argument.getJobId());

@@ -47,6 +47,14 @@ public final class OutputOptions {
         return getFormat().equals(TABLE_FORMAT) ? "csv" : getFormat();
     }
 
+    /** Returns the value of RESPONSEFORMAT for a result that is written to a directory. */
+    public String getPartFormat() {
+        if (outputFile != null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "--output and --output-directory exclude each other");
+        }
+        return format == null ? "parquet" : format;
+    }
+
     /** Writes and closes the result. Only the result goes to standard output. */
     public void writeResult(TapResult result) {
         try (result) {
@@ -65,11 +73,16 @@ public final class OutputOptions {
         } catch (IOException e) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + e.getMessage(), e);
         }
-        if (result.overflow()) {
-            System.err.println("warning: --max-rows truncated the result to " + result.rowCount() + " rows");
+        printSummary(result.release(), result.rowCount(), result.overflow());
+    }
+
+    /** Describes a complete result on standard error. */
+    public static void printSummary(String release, long rowCount, boolean overflow) {
+        if (overflow) {
+            System.err.println("warning: --max-rows truncated the result to " + rowCount + " rows");
         }
         if (StatusLine.isTerminal()) {
-            System.err.printf(Locale.ROOT, "%,d rows from release %s%n", result.rowCount(), result.release());
+            System.err.printf(Locale.ROOT, "%,d rows from release %s%n", rowCount, release);
         }
     }
 

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** Streams a file from its holders in turn, resuming at the same offset after a failure. Not thread-safe. */
+/** Streams a file or a range of it from its holders in turn, resuming at the same offset after a failure. Not thread-safe. */
 final class FailoverFileStream extends BulkInputStream {
     private final FileInfo file;
+    private final ReadFileRequest request;
     private final Iterator<NodeInfo> holders;
     private final GrpcRemoteFiles remoteFiles;
     private final Runnable damageListener;
@@ -21,9 +23,11 @@ final class FailoverFileStream extends BulkInputStream {
     private String currentHolderId = "";
     private long position;
 
-    FailoverFileStream(FileInfo file, List<NodeInfo> holders, GrpcRemoteFiles remoteFiles, Runnable damageListener) {
+    FailoverFileStream(
+            ReadFileRequest request, List<NodeInfo> holders, GrpcRemoteFiles remoteFiles, Runnable damageListener) {
         this.damageListener = damageListener;
-        this.file = file;
+        this.request = request;
+        this.file = FileInfo.fromMessage(request.getExpected());
         this.holders = holders.iterator();
         this.remoteFiles = remoteFiles;
     }
@@ -57,7 +61,12 @@ final class FailoverFileStream extends BulkInputStream {
             if (current == null) {
                 NodeInfo holder = holders.next();
                 currentHolderId = holder.id();
-                current = remoteFiles.openVerified(holder, file, position);
+                current = remoteFiles.openVerified(
+                        holder,
+                        request.toBuilder()
+                                .setOffset(request.getExpectedOffset() + position)
+                                .setLength(file.sizeBytes() - position)
+                                .build());
             }
             try {
                 int count = current.readBytes(buffer, offset, length);

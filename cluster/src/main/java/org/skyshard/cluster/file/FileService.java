@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.CopyFileRequest;
@@ -43,13 +44,49 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     public void readFile(ReadFileRequest request, StreamObserver<FileBlock> observer) {
         try {
             if (request.hasExpected()) {
-                FileInfo.fromMessage(request.getExpected()).checkContent(store.computeFileInfo(request.getName()));
+                FileInfo.fromMessage(request.getExpected())
+                        .checkContent(
+                                request.hasExpectedOffset()
+                                        ? computeRangeInfo(request)
+                                        : store.computeFileInfo(request.getName()));
             }
             new BlockSender(request, (ServerCallStreamObserver<FileBlock>) observer).start();
         } catch (IOException failure) {
             observer.onError(RpcErrors.toStatusException(LocalFileStore.convertFailure(request.getName(), failure)));
         } catch (RuntimeException failure) {
             observer.onError(RpcErrors.toStatusException(failure));
+        }
+    }
+
+    private FileInfo computeRangeInfo(ReadFileRequest request) throws IOException {
+        long expectedBytes = request.getExpected().getSizeBytes();
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(expectedBytes, 1, FileBlocks.BLOCK_BYTES));
+        CRC32C checksum = new CRC32C();
+        long byteCount = 0;
+        try (FileChannel channel =
+                DiskFiles.openChannel(store.resolvePath(request.getName()), IoClass.RESULT, StandardOpenOption.READ)) {
+            while (byteCount < expectedBytes) {
+                buffer.clear().limit((int) Math.min(buffer.capacity(), expectedBytes - byteCount));
+                if (channel.read(buffer, request.getExpectedOffset() + byteCount) <= 0) {
+                    break;
+                }
+                byteCount += buffer.position();
+                checksum.update(buffer.flip());
+            }
+        }
+        return new FileInfo(request.getName(), byteCount, (int) checksum.getValue());
+    }
+
+    private static IoClass parseIoClass(String name) {
+        return Enums.getIfPresent(IoClass.class, name).or(IoClass.RESULT);
+    }
+
+    private static void checkSpace(String name, long requiredBytes, long availableBytes) {
+        if (requiredBytes > availableBytes) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "the disk is full: file " + name + " needs " + requiredBytes + " bytes, and " + availableBytes
+                            + " are free outside the reserve");
         }
     }
 
@@ -62,15 +99,17 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     public void copyFile(CopyFileRequest request, StreamObserver<EmptyMessage> observer) {
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
-            if (store.isIntact(file, IoClass.RESULT, _ -> {})) {
+            IoClass ioClass = parseIoClass(request.getIoClass());
+            if (store.isIntact(file, ioClass, _ -> {})) {
                 store.syncFiles(List.of(file));
             } else {
+                checkSpace(file.name(), file.sizeBytes(), store.getAvailableBytes());
                 fetcher.fetchFile(
                         file,
                         request.getSourcesList().stream()
                                 .map(NodeInfo::fromMessage)
                                 .iterator(),
-                        IoClass.RESULT,
+                        ioClass,
                         _ -> {});
             }
             return EmptyMessage.getDefaultInstance();
@@ -82,7 +121,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
             boolean intact = request.getVerifyChecksum()
-                    ? store.isIntact(file, IoClass.RESULT, _ -> {})
+                    ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
                     : store.hasExpectedSize(file);
             return VerifyFileResponse.newBuilder().setIntact(intact).build();
         });
@@ -172,6 +211,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             }
             try {
                 if (file == null) {
+                    checkSpace(block.getName(), block.getRequiredBytes(), store.getAvailableBytes());
                     file = store.createFile(block.getName());
                 }
                 FileBlocks.verifyBlock(block).writeTo(file);

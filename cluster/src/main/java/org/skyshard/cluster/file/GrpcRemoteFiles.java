@@ -52,26 +52,31 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 createStub(node).readFile(request), node, () -> checkAvailable(node), STALL_TIMEOUT);
     }
 
-    /** Streams a file from {@code offset} on, after the holder has verified all of it. */
-    RemoteFileStream openVerified(NodeInfo node, FileInfo file, long offset) {
-        ReadFileRequest request = ReadFileRequest.newBuilder()
-                .setName(file.name())
-                .setOffset(offset)
-                .setLength(-1)
-                .setExpected(file.toMessage())
-                .build();
+    /** Streams the bytes of a request with expected contents, which the holder verifies first. */
+    RemoteFileStream openVerified(NodeInfo node, ReadFileRequest request) {
         return new RemoteFileStream(
-                createStub(node).readFile(request), node, () -> checkAvailable(node), computeTimeout(file.sizeBytes()));
+                createStub(node).readFile(request),
+                node,
+                () -> checkAvailable(node),
+                computeTimeout(request.getExpected().getSizeBytes()));
     }
 
     @Override
     public FileInfo putFile(NodeInfo node, String name, byte[] data) {
+        return putFile(node, name, data, 0);
+    }
+
+    /** Fails with RESOURCE_EXHAUSTED unless the node's disk has {@code requiredBytes} free outside its reserves. */
+    FileInfo putFile(NodeInfo node, String name, byte[] data, long requiredBytes) {
         FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(() -> checkAvailable(node), () -> {
             BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
                     .withDeadlineAfter(computeTimeout(data.length))
                     .putFile();
             try {
-                call.write(FileBlock.newBuilder().setName(name).build());
+                call.write(FileBlock.newBuilder()
+                        .setName(name)
+                        .setRequiredBytes(requiredBytes)
+                        .build());
                 for (FileBlock block : FileBlocks.splitBytes(data)) {
                     call.write(block);
                 }
@@ -87,7 +92,12 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     @Override
     public void copyFile(NodeInfo target, FileInfo file, List<NodeInfo> sources) {
+        copyFile(target, file, sources, IoClass.LOAD);
+    }
+
+    void copyFile(NodeInfo target, FileInfo file, List<NodeInfo> sources, IoClass ioClass) {
         CopyFileRequest request = CopyFileRequest.newBuilder()
+                .setIoClass(ioClass.name())
                 .setFile(file.toMessage())
                 .addAllSources(Lists.transform(sources, NodeInfo::toMessage))
                 .build();
@@ -99,7 +109,12 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     @Override
     public boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum) {
+        return verifyFile(node, file, verifyChecksum, IoClass.LOAD);
+    }
+
+    boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum, IoClass ioClass) {
         VerifyFileRequest request = VerifyFileRequest.newBuilder()
+                .setIoClass(ioClass.name())
                 .setFile(file.toMessage())
                 .setVerifyChecksum(verifyChecksum)
                 .build();

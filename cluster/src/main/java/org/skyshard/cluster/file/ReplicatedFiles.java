@@ -13,9 +13,13 @@ import org.skyshard.cluster.Subscription;
  * that reaches only one fails with UNAVAILABLE.
  */
 public interface ReplicatedFiles {
+    /** Writes a file that may use the disks' reserves, such as a checkpoint. */
     FileReference writeFile(String name, byte[] data, int replicaCount);
 
-    /** Replicates a file that worker {@code holderId} has committed to its {@link FileStore}. */
+    /** Writes a file only to disks that have room for it outside their reserves. */
+    FileReference writeOutsideReserve(String name, byte[] data, int replicaCount);
+
+    /** Replicates a file that worker {@code holderId} has committed to its {@link FileStore}, outside the reserves. */
     FileReference replicateFile(FileInfo file, String holderId, int replicaCount);
 
     /** Reads and verifies a whole file, trying each holder; fails with UNAVAILABLE if none has it intact. */
@@ -26,6 +30,15 @@ public interface ReplicatedFiles {
      * the first byte, and the stream verifies it again at the end.
      */
     InputStream openFile(FileReference reference);
+
+    /** As {@link #openFile}, for the bytes at {@code offset} whose size and checksum {@code range} gives. */
+    InputStream openRange(FileReference range, long offset);
+
+    /** Returns false if {@link #repairFile} could only replace a replica of the right size. Reads no contents. */
+    boolean needsRepair(FileReference reference, int replicaCount);
+
+    /** Checksums the live replicas at the lowest disk priority, and reports damage to the listeners. */
+    void scrubFile(FileReference reference);
 
     /**
      * Restores {@code replicaCount} intact replicas on live workers. Returns an equal reference if nothing changed;

@@ -32,8 +32,10 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,15 +70,24 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     }
 
     @Override
+    public FileReference writeOutsideReserve(String name, byte[] data, int replicaCount) {
+        return addReplicas(
+                FileInfo.describeBytes(name, data),
+                List.of(),
+                replicaCount,
+                target -> remoteFiles.putFile(target, name, data, data.length));
+    }
+
+    @Override
     public FileReference replicateFile(FileInfo file, String holderId, int replicaCount) {
         List<NodeInfo> holders = findLiveNodes(List.of(holderId));
         // Each copy is verified against the checksum, which the holder has just computed.
-        return restoreReplicas(new FileReference(file, List.of(holderId)), holders, replicaCount);
+        return restoreReplicas(new FileReference(file, List.of(holderId)), holders, replicaCount, IoClass.RESULT);
     }
 
     @Override
     public byte[] readFile(FileReference reference) {
-        try (FailoverFileStream input = openStream(reference)) {
+        try (InputStream input = openFile(reference)) {
             byte[] data = new byte[Math.toIntExact(reference.file().sizeBytes())];
             input.readNBytes(data, 0, data.length);
             return data;
@@ -87,26 +98,65 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public InputStream openFile(FileReference reference) {
-        return openStream(reference);
+        return openStream(reference, ReadFileRequest.newBuilder());
+    }
+
+    @Override
+    public InputStream openRange(FileReference range, long offset) {
+        return openStream(range, ReadFileRequest.newBuilder().setExpectedOffset(offset));
+    }
+
+    @Override
+    public boolean needsRepair(FileReference reference, int replicaCount) {
+        List<NodeInfo> holders = findLiveNodes(reference.holderIds());
+        Set<String> domains = holders.stream().map(NodeInfo::failureDomain).collect(Collectors.toSet());
+        boolean holdersWouldChange = domains.size() >= replicaCount
+                ? holders.size() < reference.holderIds().size()
+                : membership.getWorkers().stream()
+                        .filter(createEligibilityFilter())
+                        .anyMatch(worker -> !domains.contains(worker.failureDomain()));
+        return holdersWouldChange
+                || holders.size() < Math.min(2, reference.holderIds().size())
+                || reference.holderIds().stream().anyMatch(isDraining)
+                || selectIntact(holders, reference.file(), false).size() < holders.size();
+    }
+
+    @Override
+    public void scrubFile(FileReference reference) {
+        var _ = selectSuccessful(
+                findLiveNodes(reference.holderIds()),
+                holder -> {
+                    if (!remoteFiles.verifyFile(holder, reference.file(), true, IoClass.SCRUB)) {
+                        reportDamage(reference);
+                    }
+                },
+                new ConcurrentHashMap<>());
+    }
+
+    private void reportDamage(FileReference reference) {
+        damageListeners.forEach(listener -> listener.accept(reference.file().name()));
     }
 
     @Override
     public FileReference repairFile(FileReference reference, int replicaCount) {
-        FileInfo file = reference.file();
-        List<NodeInfo> liveHolders = findLiveNodes(reference.holderIds());
-        List<NodeInfo> intactHolders = selectSuccessful(
-                liveHolders,
+        List<NodeInfo> intactHolders = selectIntact(findLiveNodes(reference.holderIds()), reference.file(), true);
+        return restoreReplicas(reference, intactHolders, replicaCount, IoClass.REPAIR);
+    }
+
+    private List<NodeInfo> selectIntact(List<NodeInfo> holders, FileInfo file, boolean verifyChecksum) {
+        return selectSuccessful(
+                holders,
                 holder -> {
-                    if (!remoteFiles.verifyFile(holder, file, true)) {
+                    if (!remoteFiles.verifyFile(holder, file, verifyChecksum, IoClass.REPAIR)) {
                         throw new SkyshardException(
                                 ErrorCode.CORRUPT_DATA, "file " + file.name() + " is missing or damaged");
                     }
                 },
                 new ConcurrentHashMap<>());
-        return restoreReplicas(reference, intactHolders, replicaCount);
     }
 
-    private FileReference restoreReplicas(FileReference reference, List<NodeInfo> intactHolders, int replicaCount) {
+    private FileReference restoreReplicas(
+            FileReference reference, List<NodeInfo> intactHolders, int replicaCount, IoClass ioClass) {
         FileInfo file = reference.file();
         if (intactHolders.isEmpty()) {
             throw new SkyshardException(
@@ -116,8 +166,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         }
         List<NodeInfo> retained =
                 intactHolders.stream().filter(createEligibilityFilter()).toList();
-        FileReference repaired =
-                addReplicas(file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders));
+        FileReference repaired = addReplicas(
+                file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders, ioClass));
         if (repaired.holderIds().size() >= replicaCount) {
             return repaired;
         }
@@ -168,7 +218,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 : isActive;
     }
 
-    private FailoverFileStream openStream(FileReference reference) {
+    private FailoverFileStream openStream(FileReference reference, ReadFileRequest.Builder request) {
         List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
         Collections.shuffle(holders);
         List<NodeInfo> unreachableHolders = holders.stream()
@@ -177,11 +227,12 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         holders.removeAll(unreachableHolders);
         holders.addAll(unreachableHolders);
         return new FailoverFileStream(
-                reference.file(),
+                request.setName(reference.file().name())
+                        .setExpected(reference.file().toMessage())
+                        .build(),
                 holders,
                 remoteFiles,
-                () -> damageListeners.forEach(
-                        listener -> listener.accept(reference.file().name())));
+                () -> reportDamage(reference));
     }
 
     private List<NodeInfo> findLiveNodes(Collection<String> nodeIds) {

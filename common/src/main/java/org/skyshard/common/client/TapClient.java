@@ -117,6 +117,18 @@ public final class TapClient implements AutoCloseable {
                 sendGet(getJobPath(jobId) + "/results/result?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8)));
     }
 
+    /** Returns the JSON form of a completed job's {@link ResultPartList}. */
+    public String getPartListJson(String jobId, String format) {
+        return sendJobRequest("GET", jobId, "/results/parts?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8), null);
+    }
+
+    /** @param timeout the longest silence of the server */
+    public TapResult openResultPart(String jobId, String partName, String format, Duration timeout) {
+        String path = getJobPath(jobId) + "/results/parts/" + URLEncoder.encode(partName, UTF_8) + "?RESPONSEFORMAT="
+                + URLEncoder.encode(format, UTF_8);
+        return createResult(sendRequest("GET", path, null, timeout));
+    }
+
     public void abortJob(String jobId) {
         sendJobRequest("POST", jobId, "/phase", TapQuery.createForm(Map.of("PHASE", "ABORT")));
     }

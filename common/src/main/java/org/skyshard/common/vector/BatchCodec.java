@@ -63,6 +63,11 @@ public final class BatchCodec {
         return output.flip();
     }
 
+    /** Returns the row count of the batch at the buffer's position. */
+    public static int readRowCount(ByteBuffer buffer) {
+        return buffer.slice().order(ByteOrder.LITTLE_ENDIAN).getInt(Byte.BYTES + Integer.BYTES);
+    }
+
     public static Batch decode(byte[] bytes) {
         return decode(ByteBuffer.wrap(bytes));
     }

@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 
@@ -64,6 +67,15 @@ public interface JobService {
     void deleteJob(String jobId);
 
     QueryResult openResult(String jobId);
+
+    /** Stores data that is derived from a job's result, until the job is deleted. */
+    void writeAttachment(String jobId, String name, byte[] data);
+
+    /** Returns the data of {@link #writeAttachment}, unless it is lost or unreachable. */
+    Optional<byte[]> readAttachment(String jobId, String name);
+
+    /** Sets each user's limit on the bytes of stored results. A running job that exceeds it fails. */
+    void setByteQuotas(Function<String, OptionalLong> limitsByUser);
 
     /** Sets the listener, which must not block, for the jobs that this coordinator moves to a final phase. */
     void setOutcomeListener(Consumer<JobOutcome> listener);

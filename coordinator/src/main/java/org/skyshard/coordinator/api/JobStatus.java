@@ -13,6 +13,7 @@ import org.skyshard.common.SkyshardException;
  * @param executionDuration the limit on execution time; zero for none
  * @param release empty until the query is planned
  * @param rowCount defined once COMPLETED
+ * @param byteCount the stored size of one replica of the result; 0 if unknown
  * @param error present in phase ERROR
  */
 public record JobStatus(
@@ -27,4 +28,5 @@ public record JobStatus(
         Duration executionDuration,
         String release,
         long rowCount,
+        long byteCount,
         @Nullable SkyshardException error) {}

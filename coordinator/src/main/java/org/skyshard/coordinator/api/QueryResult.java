@@ -17,7 +17,12 @@ public interface QueryResult extends AutoCloseable {
     boolean isOverflow();
 
     /** Streams the rows with read-ahead. Every call, on any coordinator, gives the same batches in the same order. */
-    BatchSource openRows();
+    default BatchSource openRows() {
+        return openRows(0, getRowCount());
+    }
+
+    /** Streams the batches of {@link #openRows()} that hold a range of rows, with the first and the last cut to it. */
+    BatchSource openRows(long firstRow, long rowCount);
 
     @Override
     void close();

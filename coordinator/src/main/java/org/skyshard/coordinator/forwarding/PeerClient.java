@@ -19,6 +19,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowRangeSource;
 import org.skyshard.coordinator.job.StoredTables;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ForwardedQuery;
@@ -70,7 +71,8 @@ final class PeerClient {
                     StoredTables.decodeColumns(header.getColumnsList()),
                     header.getRowCount(),
                     header.getOverflow(),
-                    () -> openRows(peer, header),
+                    (firstRow, rowCount) -> new RowRangeSource(
+                            openRows(peer, header, firstRow, rowCount), header.hasHandle() ? 0 : firstRow, rowCount),
                     cancellation);
         } catch (RuntimeException failure) {
             cancellation.run();
@@ -78,14 +80,24 @@ final class PeerClient {
         }
     }
 
-    private BatchSource openRows(NodeInfo peer, ResultHeader header) {
+    /** Returns all rows of a result without a handle, and otherwise the range. */
+    private BatchSource openRows(NodeInfo peer, ResultHeader header, long firstRow, long rowCount) {
         FrameCodec.Reader decoder = new FrameCodec.Reader();
         if (!header.hasHandle()) {
             Iterator<ResultFrame> frames = header.getFramesList().iterator();
             return () ->
                     frames.hasNext() ? decoder.readFrame(frames.next().getData().newInput()) : null;
         }
-        BlockingClientCall<?, ResultFrame> call = createStub(peer, Lane.BULK).readResult(header.getHandle());
+        if (firstRow > 0 && !header.getSupportsRanges()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "coordinator " + peer.id() + " runs a version that cannot forward a range of rows");
+        }
+        BlockingClientCall<?, ResultFrame> call = createStub(peer, Lane.BULK)
+                .readResult(header.getHandle().toBuilder()
+                        .setFirstRow(firstRow)
+                        .setRowCount(rowCount)
+                        .build());
         return new BatchSource() {
             @Override
             public @Nullable Batch readBatch() {

@@ -109,12 +109,13 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                     ? localQueries.executeQuery(decodeQuery(request.getQuery()))
                     : localJobResults.apply(request.getJobId())) {
                 ResultHeader.Builder header = ResultHeader.newBuilder()
+                        .setSupportsRanges(true)
                         .setRelease(result.getRelease())
                         .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
                         .setRowCount(result.getRowCount())
                         .setOverflow(result.isOverflow());
                 if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT) {
-                    sendFrames(result, header::addFrames);
+                    sendFrames(result.openRows(), header::addFrames);
                     observer.onNext(header.build());
                     return;
                 }
@@ -139,7 +140,9 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE, "the forwarded result " + handle.getId() + " is closed");
             }
-            sendFrames(result, frame -> {
+            long rowCount =
+                    handle.getRowCount() > 0 ? handle.getRowCount() : result.getRowCount() - handle.getFirstRow();
+            sendFrames(result.openRows(handle.getFirstRow(), rowCount), frame -> {
                 while (!call.isReady()) {
                     readySignals.acquire();
                 }
@@ -148,8 +151,8 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
         });
     }
 
-    private static void sendFrames(QueryResult result, FrameSink sink) throws InterruptedException {
-        try (BatchSource rows = result.openRows()) {
+    private static void sendFrames(BatchSource rows, FrameSink sink) throws InterruptedException {
+        try (rows) {
             for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
                 sink.acceptFrame(ResultFrame.newBuilder()
                         .setData(FrameCodec.encodeFrame(batch))

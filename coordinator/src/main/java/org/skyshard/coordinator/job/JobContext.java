@@ -19,7 +19,8 @@ record JobContext(
         PartialLeases leases,
         PartialFetcher fetcher,
         Semaphore checkpointPermits,
-        UploadBudget uploadBudget) {
+        UploadBudget uploadBudget,
+        ByteQuotas byteQuotas) {
     String getLocalOwnerName() {
         return runtime.getLocalNode().getProcessName();
     }

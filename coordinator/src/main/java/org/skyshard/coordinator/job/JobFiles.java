@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
@@ -12,7 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Gatherers;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -29,6 +33,11 @@ final class JobFiles {
 
     private static final int MAXIMUM_BUFFERED_PART_BYTES = 1 << 20;
     private static final int PART_BUFFER_BYTES = 16 << 20;
+    private static final int RESULT_CACHE_BYTES = 16 << 20;
+    private static final int CONCURRENT_REPAIR_COUNT = 8;
+
+    /** A smaller part may use the disks' reserves, so that a long scan with a short answer completes. */
+    private static final int MINIMUM_UNRESERVED_PART_BYTES = 64 << 10;
 
     /** A client usually downloads a result at once and through the same coordinator. Each entry serves one read. */
     private final Cache<String, byte[]> bufferedParts = Caffeine.newBuilder()
@@ -37,6 +46,13 @@ final class JobFiles {
             .maximumWeight(PART_BUFFER_BYTES)
             .<String, byte[]>weigher((_, frames) -> frames.length)
             .build();
+
+    /** Each request for a part or a range needs the list of blocks, which takes 3 MB for a terabyte. */
+    private final AsyncCache<FileReferenceMessage, JobResult> resultsByFile = Caffeine.newBuilder()
+            .executor(Thread::startVirtualThread)
+            .maximumWeight(RESULT_CACHE_BYTES)
+            .<FileReferenceMessage, JobResult>weigher((_, result) -> result.getSerializedSize())
+            .buildAsync();
 
     private final ReplicatedFiles files;
     private final int replicaCount;
@@ -72,16 +88,19 @@ final class JobFiles {
     }
 
     FileReference writePart(String name, byte[] frames) {
-        FileReference part = files.writeFile(name, frames, replicaCount);
+        FileReference part = frames.length < MINIMUM_UNRESERVED_PART_BYTES
+                ? files.writeFile(name, frames, replicaCount)
+                : files.writeOutsideReserve(name, frames, replicaCount);
         if (frames.length <= MAXIMUM_BUFFERED_PART_BYTES) {
             bufferedParts.put(name, frames);
         }
         return part;
     }
 
-    InputStream openPart(FileReferenceMessage part) {
-        byte[] frames = bufferedParts.asMap().remove(part.getName());
-        return frames == null ? files.openFile(FileReference.fromMessage(part)) : new ByteArrayInputStream(frames);
+    /** A buffered part is smaller than a block, so it has only one. */
+    InputStream openBlock(FileReference range, long offset) {
+        byte[] frames = bufferedParts.asMap().remove(range.file().name());
+        return frames == null ? files.openRange(range, offset) : new ByteArrayInputStream(frames);
     }
 
     FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {
@@ -106,7 +125,16 @@ final class JobFiles {
     }
 
     JobResult readResult(JobRecord record) {
-        return readPayload(record.getResult(), JobResult.parser());
+        if (!record.getResult().hasFile()) {
+            return readPayload(record.getResult(), JobResult.parser());
+        }
+        try {
+            return resultsByFile
+                    .get(record.getResult().getFile(), file -> readMessage(file, JobResult.parser()))
+                    .get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
     }
 
     private <T> T readPayload(Payload payload, Parser<T> parser) {
@@ -130,42 +158,54 @@ final class JobFiles {
         return references;
     }
 
-    /** Restores the replicas of a record's request and result, and returns the record with the new references. */
-    JobRecord repairFiles(JobRecord record) {
+    /**
+     * Restores the replicas of a record's request and result, and returns the record with the new references. Only the files
+     * in {@code damagedNames} and those with a missing replica are read.
+     */
+    JobRecord repairFiles(JobRecord record, Set<String> damagedNames) {
         JobRequest request = readRequest(record);
         JobResult result = readResult(record);
         JobRequest repairedRequest = request.toBuilder()
                 .clearUploads()
-                .addAllUploads(
-                        request.getUploadsList().stream().map(this::repairFile).toList())
+                .addAllUploads(repairFiles(request.getUploadsList(), damagedNames))
                 .build();
         JobResult repairedResult = result.toBuilder()
                 .clearParts()
-                .addAllParts(
-                        result.getPartsList().stream().map(this::repairFile).toList())
+                .addAllParts(repairFiles(result.getPartsList(), damagedNames))
                 .build();
         JobRecord.Builder repaired = record.toBuilder()
                 .setRequest(
                         repairedRequest.equals(request)
-                                ? repairPayload(record.getRequest())
+                                ? repairPayload(record.getRequest(), damagedNames)
                                 : writePayload(record.getId(), repairedRequest));
         if (record.hasResult()) {
             repaired.setResult(
                     repairedResult.equals(result)
-                            ? repairPayload(record.getResult())
+                            ? repairPayload(record.getResult(), damagedNames)
                             : writePayload(record.getId(), repairedResult));
         }
         return repaired.build();
     }
 
-    private Payload repairPayload(Payload payload) {
+    private List<FileReferenceMessage> repairFiles(List<FileReferenceMessage> references, Set<String> damagedNames) {
+        return references.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_REPAIR_COUNT, file -> repairFile(file, damagedNames)))
+                .toList();
+    }
+
+    private Payload repairPayload(Payload payload, Set<String> damagedNames) {
         return payload.hasFile()
-                ? Payload.newBuilder().setFile(repairFile(payload.getFile())).build()
+                ? Payload.newBuilder()
+                        .setFile(repairFile(payload.getFile(), damagedNames))
+                        .build()
                 : payload;
     }
 
-    private FileReferenceMessage repairFile(FileReferenceMessage file) {
-        return files.repairFile(FileReference.fromMessage(file), replicaCount).toMessage();
+    FileReferenceMessage repairFile(FileReferenceMessage file, Set<String> damagedNames) {
+        FileReference reference = FileReference.fromMessage(file);
+        return damagedNames.contains(file.getName()) || files.needsRepair(reference, replicaCount)
+                ? files.repairFile(reference, replicaCount).toMessage()
+                : file;
     }
 
     private static <T> T parseMessage(byte[] bytes, Parser<T> parser) {

@@ -4,9 +4,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
@@ -53,6 +56,8 @@ public final class JobManager implements JobService, AutoCloseable {
     private final JobSupervisor supervisor;
     private final JobSweeper sweeper;
     private final BackgroundTask sweeping;
+    private final BackgroundTask scrubbing;
+    private final JobAttachments attachments;
     private final JobViews views;
     private final JobLister lister;
     private final PhaseWaiter phaseWaiter;
@@ -69,6 +74,8 @@ public final class JobManager implements JobService, AutoCloseable {
         Settings settings = runtime.getConfiguration().settings();
         this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog());
         this.files = new JobFiles(runtime.getReplicatedFiles(), Math.max(2, settings.getInt("job.replication", 3)));
+        this.lister = new JobLister(runtime.getMetadataStore(), store);
+        this.attachments = new JobAttachments(store, files);
         this.context = new JobContext(
                 runtime,
                 store,
@@ -79,16 +86,21 @@ public final class JobManager implements JobService, AutoCloseable {
                 leases,
                 fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
-                new UploadBudget(runtime.getConfiguration().memoryBytes() / 3));
+                new UploadBudget(runtime.getConfiguration().memoryBytes() / 3),
+                new ByteQuotas(lister));
         this.retention = settings.getDuration("job.retention", Duration.ofDays(7));
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);
-        this.lister = new JobLister(runtime.getMetadataStore(), store);
         this.phaseWaiter = new PhaseWaiter(store);
         this.progressReader = new ProgressReader(context, supervisor);
         Duration sweepInterval = settings.getDuration("job.sweep_interval", Duration.ofSeconds(15));
         Duration verificationInterval = settings.getDuration("job.verification_interval", Duration.ofMinutes(30));
-        this.sweeper = new JobSweeper(context, Math.max(1, verificationInterval.dividedBy(sweepInterval)));
+        this.sweeper = new JobSweeper(context);
+        ResultScrubber scrubber = new ResultScrubber(
+                context,
+                sweeper::listJobsWithFiles,
+                Math.max(1, settings.getBytes("job.scrub_bytes_per_second", 1 << 20)));
+        this.scrubbing = new BackgroundTask("result scrub", verificationInterval, scrubber::scrubJobs);
         this.sweeping = new BackgroundTask("job sweep", sweepInterval, sweeper::sweepJobs);
     }
 
@@ -103,6 +115,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 watchCoordinators(),
                 context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
         sweeping.startWithRun();
+        scrubbing.start();
     }
 
     /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */
@@ -281,8 +294,23 @@ public final class JobManager implements JobService, AutoCloseable {
                 StoredTables.decodeColumns(result.getColumnsList()),
                 record.getRowCount(),
                 result.getOverflow(),
-                () -> new ResultReader(files, result.getPartsList()),
+                (firstRow, rowCount) -> ResultReader.openRows(files, result, firstRow, rowCount),
                 () -> {});
+    }
+
+    @Override
+    public void writeAttachment(String jobId, String name, byte[] data) {
+        attachments.writeAttachment(jobId, name, data);
+    }
+
+    @Override
+    public Optional<byte[]> readAttachment(String jobId, String name) {
+        return attachments.readAttachment(jobId, name);
+    }
+
+    @Override
+    public void setByteQuotas(Function<String, OptionalLong> limitsByUser) {
+        context.byteQuotas().setLimits(limitsByUser);
     }
 
     @Override
@@ -303,6 +331,7 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public void close() {
+        scrubbing.close();
         sweeping.close();
         watches.forEach(Subscription::close);
         supervisor.close();

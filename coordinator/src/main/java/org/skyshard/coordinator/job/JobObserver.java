@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
@@ -29,6 +30,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final Checkpointer checkpointer;
     private final ProgressTracker tracker;
     private final ResultWriter resultWriter;
+    private final ByteQuotas.JobUsage usage;
     /** Until admission, the commit that creates the record. */
     private CompletableFuture<JobRecord> startCommit;
 
@@ -46,6 +48,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         this.checkpointer = checkpointer;
         this.tracker = tracker;
         this.resultWriter = new ResultWriter(context, lease.key());
+        this.usage = context.byteQuotas()
+        .new JobUsage(
+                lease,
+                query.user(),
+                query.plan().hasResultLimit() ? query.plan().getResultLimit() : Long.MAX_VALUE);
     }
 
     @Override
@@ -97,9 +104,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Under a row limit, most partials would be stored in vain. */
     @Override
     public void handleResultPartial(Partial partial) {
-        if (query.mode() == PlannedQuery.Mode.EXECUTE
-                && !query.plan().hasResultLimit()
-                && startCommit.state() == Future.State.SUCCESS) {
+        if (query.mode() != PlannedQuery.Mode.EXECUTE || startCommit.state() != Future.State.SUCCESS) {
+            return;
+        }
+        usage.addPartial(partial);
+        if (!query.plan().hasResultLimit()) {
             resultWriter.prepareLargePart(partial);
         }
     }
@@ -108,17 +117,22 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
         tracker.recordProgress(progress);
         var _ = awaitStartCommit();
-        Payload result = context.files()
-                .writePayload(
-                        lease.key().getId(),
-                        JobResult.newBuilder()
-                                .addAllColumns(StoredTables.encodeColumns(output.columns()))
-                                .addAllParts(resultWriter.writeParts(output.partials()))
-                                .setOverflow(output.overflow())
-                                .build());
+        usage.checkResult(
+                output.partials().stream().mapToLong(Partial::getByteCount).sum());
+        JobResult stored = resultWriter
+                .writeParts(output.partials())
+                .addAllColumns(StoredTables.encodeColumns(output.columns()))
+                .setOverflow(output.overflow())
+                .build();
+        long byteCount = stored.getPartsList().stream()
+                .mapToLong(FileReferenceMessage::getSizeBytes)
+                .sum();
+        Payload result = context.files().writePayload(lease.key().getId(), stored);
         lease.updateRecord(record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(context.clock().getMillis())
                 .setResult(result)
+                .setByteCount(byteCount)
+                .addAllFormerHolderIds(resultWriter.getFormerHolderIds())
                 .setRowCount(output.rowCount())
                 .setRelease(query.releaseName())
                 .setUnitCount(progress.plannedUnitCount())

@@ -1,7 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,14 +16,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores the replicas of a job's files: for the sweeper, and at once when a read on this coordinator finds one damaged.
+ * Restores the replicas of a job's files: for the sweeper, and at once when a read or the scrub on this coordinator finds one damaged.
  * Several coordinators may repair one job concurrently. Thread-safe.
  */
 final class JobRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(JobRepairer.class);
 
     private final JobContext context;
-    private final Set<String> damagedIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
     private final BackgroundTask task = new BackgroundTask("job repair", Duration.ofDays(1), this::repairDamagedJobs);
 
     JobRepairer(JobContext context) {
@@ -40,29 +40,37 @@ final class JobRepairer {
     }
 
     private void reportDamage(String fileName) {
-        JobFiles.findJobId(fileName).filter(damagedIds::add).ifPresent(_ -> task.requestRun());
+        if (JobFiles.findJobId(fileName).isPresent() && damagedNames.add(fileName)) {
+            task.requestRun();
+        }
     }
 
-    /** An ID stays in the set during its repair, whose own reads would otherwise report it again and again. */
+    /** A name stays in the set during its repair, whose own reads would otherwise report it again and again. */
     private void repairDamagedJobs() {
-        for (String id : List.copyOf(damagedIds)) {
+        Map<String, Set<String>> namesById = damagedNames.stream()
+                .collect(Collectors.groupingBy(name -> JobFiles.findJobId(name).orElseThrow(), Collectors.toSet()));
+        namesById.forEach((id, names) -> {
             try {
                 context.store()
                         .findRecord(id)
                         .filter(record -> !record.getDeleted())
-                        .ifPresent(this::repairJob);
+                        .ifPresent(record -> repairJob(record, names));
             } catch (SkyshardException e) {
                 LOG.warn("cannot repair job {}: {}", id, e.getMessage());
             } finally {
-                damagedIds.remove(id);
+                damagedNames.removeAll(names);
             }
-        }
+        });
     }
 
     /** Returns the stored record with verified files, or null if the job has changed meanwhile. */
     @Nullable
     JobRecord repairJob(JobRecord record) {
-        JobRecord repaired = context.files().repairFiles(record);
+        return repairJob(record, Set.of());
+    }
+
+    private @Nullable JobRecord repairJob(JobRecord record, Set<String> damagedFileNames) {
+        JobRecord repaired = context.files().repairFiles(record, damagedFileNames);
         if (repaired.equals(record)) {
             return record;
         }

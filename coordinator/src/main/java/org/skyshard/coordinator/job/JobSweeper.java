@@ -61,11 +61,16 @@ final class JobSweeper {
     private @Nullable Share listedShare;
     private volatile SweepSummary summary = new SweepSummary(0, Set.of(), Map.of());
 
-    JobSweeper(JobContext context, long sweepsPerVerification) {
+    JobSweeper(JobContext context) {
         this.context = context;
         this.repairer = new JobRepairer(context);
         this.missingReplicas = new MissingReplicaWriter(context, repairer);
-        this.index = new MaintenanceIndex(context.files().getReplicaCount(), sweepsPerVerification);
+        this.index = new MaintenanceIndex(context.files().getReplicaCount());
+    }
+
+    /** Returns this coordinator's share. Thread-safe. */
+    List<String> listJobsWithFiles() {
+        return index.listJobsWithFiles();
     }
 
     /** Call this before the first sweep. */

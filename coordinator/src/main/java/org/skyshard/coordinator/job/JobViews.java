@@ -26,7 +26,13 @@ record JobViews(JobFiles files) {
                 Duration.ofMillis(record.getExecutionDurationMillis()),
                 record.getRelease(),
                 record.getRowCount(),
+                getStoredBytes(record),
                 record.hasError() ? Failures.toException(record.getError()) : null);
+    }
+
+    /** A job that failed or was aborted has deleted its output. */
+    static long getStoredBytes(JobRecord record) {
+        return JobStore.isActive(record) || record.getPhase() == JobRecord.Phase.COMPLETED ? record.getByteCount() : 0;
     }
 
     static JobPhase getPhase(JobRecord record) {

@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,7 @@ final class MaintenanceIndex {
         /** A holder has restarted, and may have lost its disk. */
         HOLDER_RESTARTED(1500),
         /** The job is new to this sweeper, which may have missed a holder's restart. */
-        UNVERIFIED(1500),
-        VERIFICATION_DUE(150);
+        UNVERIFIED(1500);
 
         final int jobLimit;
 
@@ -45,7 +45,7 @@ final class MaintenanceIndex {
     private static final class Entry {
         final String id;
         long destructionMillis;
-        List<String> holderIds = List.of();
+        volatile List<String> holderIds = List.of();
         /** The least number of holders of any file. */
         int replicaCount = Integer.MAX_VALUE;
 
@@ -58,15 +58,21 @@ final class MaintenanceIndex {
     }
 
     private final int replicaCount;
-    private final long sweepsPerVerification;
-    private final Map<String, Entry> entries = new HashMap<>();
+    private final Map<String, Entry> entries = new ConcurrentHashMap<>();
     private final Interner<String> workerIds = Interners.newWeakInterner();
     private Map<String, WorkerStart> workerStarts = Map.of();
     private int sweep = NEVER;
 
-    MaintenanceIndex(int replicaCount, long sweepsPerVerification) {
+    MaintenanceIndex(int replicaCount) {
         this.replicaCount = replicaCount;
-        this.sweepsPerVerification = sweepsPerVerification;
+    }
+
+    /** Returns the jobs that have files. Unlike the other methods, it may be called by any thread. */
+    List<String> listJobsWithFiles() {
+        return entries.values().stream()
+                .filter(entry -> !entry.holderIds.isEmpty())
+                .map(entry -> entry.id)
+                .toList();
     }
 
     /** Begins a sweep with the workers that may hold files. */
@@ -164,9 +170,6 @@ final class MaintenanceIndex {
         if (restarted) {
             return Reason.HOLDER_RESTARTED;
         }
-        if (entry.verifiedSweep == NEVER) {
-            return Reason.UNVERIFIED;
-        }
-        return sweep - entry.verifiedSweep >= sweepsPerVerification ? Reason.VERIFICATION_DUE : null;
+        return entry.verifiedSweep == NEVER ? Reason.UNVERIFIED : null;
     }
 }

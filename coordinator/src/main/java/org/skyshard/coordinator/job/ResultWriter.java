@@ -1,10 +1,13 @@
 package org.skyshard.coordinator.job;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,18 +22,19 @@ import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
-import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.exchange.partial.FrameCodec;
+import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
@@ -45,8 +49,10 @@ final class ResultWriter implements AutoCloseable {
     private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
 
+    private record StoredPart(FileReference reference, FrameIndex index) {}
+
     /** {@code workers} were registered when the write began. */
-    private record LargePart(CompletableFuture<FileReference> file, List<NodeInfo> workers) {}
+    private record LargePart(CompletableFuture<StoredPart> file, List<NodeInfo> workers, boolean repaired) {}
 
     private final NodeRuntime runtime;
     private final JobFiles files;
@@ -60,8 +66,9 @@ final class ResultWriter implements AutoCloseable {
     private final Map<String, LargePart> partsByPartialName = new HashMap<>();
 
     /** The parts that {@link #writeParts} has not returned, and that no record can therefore refer to. */
-    private final Map<String, CompletableFuture<FileReference>> unlistedPartsByName = new HashMap<>();
+    private final Map<String, CompletableFuture<StoredPart>> unlistedPartsByName = new HashMap<>();
 
+    private final Set<String> formerHolderIds = new TreeSet<>();
     private volatile boolean closed;
 
     ResultWriter(JobContext context, QueryKey key) {
@@ -82,12 +89,20 @@ final class ResultWriter implements AutoCloseable {
     }
 
     /** Returns the parts in order, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}. */
-    List<FileReferenceMessage> writeParts(List<Partial> partials) throws InterruptedException {
-        partsByPartialName.values().removeIf(this::needsRewrite);
-        List<CompletableFuture<FileReference>> parts = new ArrayList<>();
+    JobResult.Builder writeParts(List<Partial> partials) throws InterruptedException {
+        partsByPartialName.values().removeIf(part -> part.file().isCompletedExceptionally());
+        Set<NodeInfo> workers = Set.copyOf(runtime.getMembership().getWorkers());
+        partials.forEach(partial -> partsByPartialName.computeIfPresent(
+                partial.getName(), (_, part) -> needsCheck(part, workers) ? startRepair(part) : part));
+        // A part that cannot be repaired is written again from its partial.
+        partsByPartialName
+                .values()
+                .removeIf(part -> part.repaired()
+                        && part.file().handle((_, failure) -> failure != null).join());
+        List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
         List<Partial> smallPartials = new ArrayList<>();
         for (Partial partial : partials) {
-            CompletableFuture<FileReference> largePart = findOrStartLargePart(partial);
+            CompletableFuture<StoredPart> largePart = findOrStartLargePart(partial);
             if (largePart == null) {
                 smallPartials.add(partial);
             } else {
@@ -97,38 +112,61 @@ final class ResultWriter implements AutoCloseable {
             }
         }
         parts.addAll(packPartials(smallPartials));
-        List<FileReferenceMessage> references = new ArrayList<>();
+        JobResult.Builder result = JobResult.newBuilder();
         try {
-            for (CompletableFuture<FileReference> part : parts) {
-                references.add(part.get().toMessage());
+            for (CompletableFuture<StoredPart> part : parts) {
+                result.addParts(part.get().reference().toMessage())
+                        .addPartIndexes(part.get().index());
             }
         } catch (ExecutionException e) {
             throw SkyshardException.classify(e);
         }
-        references.forEach(reference -> unlistedPartsByName.remove(reference.getName()));
-        return references;
+        result.getPartsList().forEach(reference -> unlistedPartsByName.remove(reference.getName()));
+        // A worker of an earlier version returns no index.
+        return result.getPartIndexesList().contains(FrameIndex.getDefaultInstance())
+                ? result.clearPartIndexes()
+                : result;
     }
 
     /**
-     * A part may be hours old: the cause of its failure may have passed, a holder may have left or lost its disk, or a
-     * worker may have returned that can hold a missing replica.
+     * A part may be hours old: a holder may have left or lost its disk, or a worker may have returned that can hold a missing
+     * replica.
      */
-    private boolean needsRewrite(LargePart part) {
+    private boolean needsCheck(LargePart part, Set<NodeInfo> workers) {
         if (part.file().state() != Future.State.SUCCESS) {
-            return part.file().isDone();
+            return false;
         }
-        List<String> holderIds = part.file().resultNow().holderIds();
-        Membership membership = runtime.getMembership();
-        return !holderIds.stream()
-                        .allMatch(id -> membership
-                                .findNode(id)
-                                .filter(part.workers()::contains)
-                                .isPresent())
-                || holderIds.size() < files.getReplicaCount() && !part.workers().containsAll(membership.getWorkers());
+        List<String> holderIds = part.file().resultNow().reference().holderIds();
+        List<String> unchangedIds = part.workers().stream()
+                .filter(workers::contains)
+                .map(NodeInfo::id)
+                .toList();
+        return !unchangedIds.containsAll(holderIds)
+                || holderIds.size() < files.getReplicaCount() && unchangedIds.size() < workers.size();
+    }
+
+    /** Keeps the intact replicas, so that a rolling restart does not cause the whole result to be written again. */
+    private LargePart startRepair(LargePart part) {
+        StoredPart stored = part.file().resultNow();
+        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        formerHolderIds.addAll(stored.reference().holderIds());
+        CompletableFuture<StoredPart> repair = CompletableFuture.supplyAsync(
+                () -> new StoredPart(
+                        FileReference.fromMessage(
+                                files.repairFile(stored.reference().toMessage(), Set.of())),
+                        stored.index()),
+                threads);
+        unlistedPartsByName.put(stored.reference().file().name(), repair.exceptionally(_ -> stored));
+        return new LargePart(repair, workers, true);
+    }
+
+    /** Returns workers that may have files of the job, although no part names them any more. */
+    Set<String> getFormerHolderIds() {
+        return formerHolderIds;
     }
 
     /** Returns null for a partial that must be packed. */
-    private @Nullable CompletableFuture<FileReference> findOrStartLargePart(Partial partial) {
+    private @Nullable CompletableFuture<StoredPart> findOrStartLargePart(Partial partial) {
         NodeInfo holder =
                 runtime.getMembership().findNode(partial.getHolderId()).orElse(null);
         return holder == null || holder.role() != NodeRole.WORKER || partial.getByteCount() < MINIMUM_UNPACKED_BYTES
@@ -138,13 +176,14 @@ final class ResultWriter implements AutoCloseable {
                                 partial.getName(),
                                 _ -> new LargePart(
                                         startPart(name -> replicatePartial(partial, holder, name)),
-                                        runtime.getMembership().getWorkers()))
+                                        runtime.getMembership().getWorkers(),
+                                        false))
                         .file();
     }
 
     /** One reader overlaps the transfers. */
-    private List<CompletableFuture<FileReference>> packPartials(List<Partial> partials) throws InterruptedException {
-        List<CompletableFuture<FileReference>> parts = new ArrayList<>();
+    private List<CompletableFuture<StoredPart>> packPartials(List<Partial> partials) throws InterruptedException {
+        List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
         ByteString frames = ByteString.EMPTY;
         try (PartialReader reader = new PartialReader(fetcher, key.getId(), partials, 0)) {
             for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
@@ -161,20 +200,22 @@ final class ResultWriter implements AutoCloseable {
         return parts;
     }
 
-    private CompletableFuture<FileReference> startPackedPart(byte[] frames) throws InterruptedException {
+    private CompletableFuture<StoredPart> startPackedPart(byte[] frames) throws InterruptedException {
         packedPartPermits.acquire();
         return startPart(name -> {
             try {
-                return files.writePart(name, frames);
+                FrameIndexer indexer = new FrameIndexer();
+                indexer.addFrames(ByteBuffer.wrap(frames));
+                return new StoredPart(files.writePart(name, frames), indexer.buildIndex());
             } finally {
                 packedPartPermits.release();
             }
         });
     }
 
-    private CompletableFuture<FileReference> startPart(Function<String, FileReference> writing) {
+    private CompletableFuture<StoredPart> startPart(Function<String, StoredPart> writing) {
         String name = JobFiles.createName(key.getId(), "result-" + key.getEpoch());
-        CompletableFuture<FileReference> part = CompletableFuture.supplyAsync(
+        CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
                 () -> {
                     if (closed) {
                         throw new CancellationException();
@@ -186,19 +227,22 @@ final class ResultWriter implements AutoCloseable {
         return part;
     }
 
-    private FileReference replicatePartial(Partial partial, NodeInfo holder, String name) {
+    private StoredPart replicatePartial(Partial partial, NodeInfo holder, String name) {
         try {
-            return files.getReplicatedFiles()
-                    .replicateFile(persistPartial(partial, holder, name), holder.id(), files.getReplicaCount());
+            PersistPartialResponse response = persistPartial(partial, holder, name);
+            FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
+            return new StoredPart(
+                    files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount()),
+                    response.getIndex());
         } catch (SkyshardException e) {
             Thread.startVirtualThread(() -> files.getReplicatedFiles().deleteByPrefix(name, List.of(holder.id())));
             throw e;
         }
     }
 
-    private FileInfo persistPartial(Partial partial, NodeInfo holder, String name) {
+    private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {
         try {
-            PersistPartialResponse response = RpcErrors.invokeCall(
+            return RpcErrors.invokeCall(
                     () -> ChunkServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(holder, Lane.BULK))
                             // Allows for a disk that syncs 10 MB each second.
                             .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
@@ -207,7 +251,6 @@ final class ResultWriter implements AutoCloseable {
                                     .setName(partial.getName())
                                     .setFileName(name)
                                     .build()));
-            return new FileInfo(name, response.getSizeBytes(), response.getChecksum());
         } catch (SkyshardException e) {
             throw e.getCode().isRetryable() ? new UnreadablePartialException(partial, e) : e;
         }
@@ -218,8 +261,9 @@ final class ResultWriter implements AutoCloseable {
     public void close() {
         closed = true;
         threads.shutdown();
-        for (CompletableFuture<FileReference> part : unlistedPartsByName.values()) {
-            var _ = part.thenAcceptAsync(file -> files.deleteFile(file.toMessage()), Thread::startVirtualThread);
+        for (CompletableFuture<StoredPart> part : unlistedPartsByName.values()) {
+            var _ = part.thenAcceptAsync(
+                    file -> files.deleteFile(file.reference().toMessage()), Thread::startVirtualThread);
         }
     }
 }

@@ -1,22 +1,23 @@
 package org.skyshard.coordinator.query;
 
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
+import java.util.Objects;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
 
-/** A result that consists of exactly the first {@code rowCount} rows of a source. A shorter source is an error. */
+/** A result whose rows are read from other nodes each time that they are opened. */
 public final class StreamedResult implements QueryResult {
+    /** See {@link QueryResult#openRows(long, long)}. */
+    public interface RowReader {
+        BatchSource openRows(long firstRow, long rowCount);
+    }
+
     private final String release;
     private final List<ColumnSchema> columns;
     private final long rowCount;
     private final boolean overflow;
-    private final Supplier<BatchSource> sources;
+    private final RowReader reader;
     private final Runnable closeAction;
 
     public StreamedResult(
@@ -24,13 +25,13 @@ public final class StreamedResult implements QueryResult {
             List<ColumnSchema> columns,
             long rowCount,
             boolean overflow,
-            Supplier<BatchSource> sources,
+            RowReader reader,
             Runnable closeAction) {
         this.release = release;
         this.columns = columns;
         this.rowCount = rowCount;
         this.overflow = overflow;
-        this.sources = sources;
+        this.reader = reader;
         this.closeAction = closeAction;
     }
 
@@ -55,32 +56,9 @@ public final class StreamedResult implements QueryResult {
     }
 
     @Override
-    public BatchSource openRows() {
-        BatchSource source = sources.get();
-        return new BatchSource() {
-            private long remainingCount = rowCount;
-
-            @Override
-            public @Nullable Batch readBatch() {
-                if (remainingCount == 0) {
-                    return null;
-                }
-                Batch batch = source.readBatch();
-                if (batch == null) {
-                    throw new SkyshardException(
-                            ErrorCode.CORRUPT_DATA,
-                            "the result ends " + remainingCount + " rows before its " + rowCount + " rows");
-                }
-                int count = (int) Math.min(remainingCount, batch.rowCount());
-                remainingCount -= count;
-                return count == batch.rowCount() ? batch : new Batch(count, batch.columns());
-            }
-
-            @Override
-            public void close() {
-                source.close();
-            }
-        };
+    public BatchSource openRows(long firstRow, long rangeRowCount) {
+        Objects.checkFromIndexSize(firstRow, rangeRowCount, rowCount);
+        return rangeRowCount == 0 ? BatchSource.of(List.of()) : reader.openRows(firstRow, rangeRowCount);
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RowRangeSource;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.partial.PartialFetcher;
@@ -86,7 +87,8 @@ public final class SynchronousQueries implements QueryService {
                     output.columns(),
                     output.rowCount(),
                     output.overflow(),
-                    () -> new PartialReader(fetcher, key.getId(), output.partials(), 0),
+                    (firstRow, rowCount) -> new RowRangeSource(
+                            new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
                     () -> leases.release(key));
         } catch (InterruptedException | RuntimeException | Error e) {
             leases.release(key);

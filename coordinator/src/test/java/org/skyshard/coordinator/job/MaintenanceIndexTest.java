@@ -13,9 +13,8 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 
 class MaintenanceIndexTest {
-    private static final int SWEEPS_PER_VERIFICATION = 10;
 
-    private final MaintenanceIndex index = new MaintenanceIndex(2, SWEEPS_PER_VERIFICATION);
+    private final MaintenanceIndex index = new MaintenanceIndex(2);
     private final Map<String, Long> incarnations = new HashMap<>(Map.of("a", 1L, "b", 1L, "c", 1L));
     private long millis = 1;
 
@@ -43,15 +42,15 @@ class MaintenanceIndexTest {
     }
 
     @Test
-    void verifiesNewFilesOnceAndThenAtTheInterval() {
+    void verifiesNewFilesOnce() {
         putJob("job", 100, "a", "b");
         index.putJob("without files", 100, List.of());
         assertThat(verifyJobs()).containsExactly("job");
-        for (int sweep = 1; sweep < SWEEPS_PER_VERIFICATION; sweep++) {
+        for (int sweep = 1; sweep < 10; sweep++) {
             putJob("job", 100 + sweep, "a", "b");
             assertThat(verifyJobs()).isEmpty();
         }
-        assertThat(verifyJobs()).containsExactly("job");
+        assertThat(index.listJobsWithFiles()).containsExactly("job");
         putJob("job", 100, "a", "c");
         assertThat(verifyJobs()).containsExactly("job");
     }

@@ -16,6 +16,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.PartialIndex;
 
@@ -90,6 +91,15 @@ public record PartialFile(Path path, PartialIndex index) {
         for (int extent = 0; extent < index.getExtentOffsetsCount(); extent++) {
             FrameCodec.verifyFrames(readExtent(extent).asReadOnlyByteBuffer());
         }
+    }
+
+    /** Verifies and indexes the frames of a file with one partition. */
+    public FrameIndex indexFrames() {
+        FrameIndexer indexer = new FrameIndexer();
+        for (int extent = 0; extent < index.getExtentOffsetsCount(); extent++) {
+            indexer.addFrames(readExtent(extent).asReadOnlyByteBuffer());
+        }
+        return indexer.buildIndex();
     }
 
     int estimateHeapBytes() {

@@ -35,7 +35,7 @@ import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
  * #finish} the output has no footer, so no reader mistakes it for a whole file. For one thread.
  */
 public final class ParquetWriter {
-    private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_ROW_GROUP_ROW_COUNT = 1 << 20;
     private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
     /** Long strings end a row group early, once its buffers reach this multiple of their nominal size. */
@@ -134,14 +134,6 @@ public final class ParquetWriter {
             } else if (buffer.getRetainedBytes() > Math.max(1L << 24, (long) MAX_BUFFER_RATIO * layout.bufferBytes)) {
                 writeRowGroup(buffer.build());
             }
-        }
-    }
-
-    /** Appends the encoder's row group, unless it is empty. Requires a layout that is not indexed, and no {@link #write}. */
-    public void appendRowGroup(RowGroupEncoder encoder) throws IOException {
-        if (encoder.getRowCount() > 0) {
-            long offset = output.getCount();
-            addRowGroup(encoder.writeTo(output), offset, encoder.getRowCount());
         }
     }
 
@@ -252,8 +244,8 @@ public final class ParquetWriter {
         offsetIndexes.writeTo(output);
     }
 
-    private void writeFooter() throws IOException {
-        writePageIndexes();
+    static FileMetaData createFooter(
+            List<ColumnSchema> columns, Map<String, String> metadata, long rowCount, List<RowGroup> rowGroups) {
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("schema").setNum_children(columns.size()));
         columns.forEach(column -> schema.add(ParquetTypes.toSchemaElement(column)));
@@ -261,8 +253,13 @@ public final class ParquetWriter {
                 .setCreated_by("skyshard version 1.0.0")
                 .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         metadata.forEach((key, value) -> footer.addToKey_value_metadata(new KeyValue(key).setValue(value)));
+        return footer;
+    }
+
+    private void writeFooter() throws IOException {
+        writePageIndexes();
         ByteSink tail = new ByteSink();
-        Util.writeFileMetaData(footer, tail);
+        Util.writeFileMetaData(createFooter(columns, metadata, rowCount, rowGroups), tail);
         tail.writeInt(tail.size());
         tail.writeBytes(MAGIC);
         tail.writeTo(output);

@@ -14,7 +14,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 
 /**
- * Encodes one row group at a time in memory, for {@link ParquetWriter#appendRowGroup}, so that several threads can work
+ * Encodes consecutive columns of a row group in memory, for {@link ParquetAssembler}, so that several threads can work
  * on one file. Reusable, by one thread at a time.
  */
 public final class RowGroupEncoder {
@@ -27,8 +27,9 @@ public final class RowGroupEncoder {
     private final ColumnChunkWriter chunkWriter;
     private List<ColumnChunk> chunks = List.of();
     private int rowCount;
+    private boolean endsRowGroup;
 
-    /** The offset of the row group's first byte, as its chunks count offsets. */
+    /** The offset of the first byte, as the chunks count offsets. */
     private long startOffset;
 
     /** {@code pageRowCount} is a multiple of 64. */
@@ -38,19 +39,20 @@ public final class RowGroupEncoder {
         chunkWriter = new ColumnChunkWriter(output, pageRowCount);
     }
 
-    /** Replaces the row group by the rows of the batches. The bytes do not depend on earlier calls. */
-    public void encodeRows(List<Batch> batches) throws IOException {
+    /** Replaces the contents by the columns {@code [firstColumn, endColumn)}. The bytes do not depend on earlier calls. */
+    public void encodeColumns(List<Batch> batches, int firstColumn, int endColumn) throws IOException {
+        endsRowGroup = endColumn == columns.size();
         rowCount = batches.stream().mapToInt(Batch::rowCount).sum();
         // Growing in steps would allocate three times the final size.
         bytes.reset();
         bytes.allocate(Math.toIntExact((long) rowCount
-                * columns.stream()
+                * columns.subList(firstColumn, endColumn).stream()
                         .mapToInt(column -> ParquetTypes.getWidth(column.type()))
                         .sum()));
         bytes.reset();
         startOffset = output.getCount();
         chunks = new ArrayList<>();
-        for (int column = 0; column < columns.size() && rowCount > 0; column++) {
+        for (int column = firstColumn; column < endColumn && rowCount > 0; column++) {
             ColumnBuilder values = getEmptyBuilder(columns.get(column).type());
             values.reserve(rowCount);
             for (Batch batch : batches) {
@@ -72,11 +74,15 @@ public final class RowGroupEncoder {
         return builder;
     }
 
+    boolean endsRowGroup() {
+        return endsRowGroup;
+    }
+
     int getRowCount() {
         return rowCount;
     }
 
-    /** Writes the row group once, at the end of {@code file}, and returns its chunks with their offsets there. */
+    /** Writes the columns once, at the end of {@code file}, and returns their chunks with their offsets there. */
     List<ColumnChunk> writeTo(CountingOutputStream file) throws IOException {
         long shift = file.getCount() - startOffset;
         for (ColumnChunk chunk : chunks) {

@@ -10,6 +10,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -38,6 +40,35 @@ class RowGroupEncoderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 14, 15, 16, 130})
+    void assemblesTheSameFileAsTheWriterFromColumnRanges(int rowGroupCount) throws IOException {
+        List<DataType> types = TYPES.subList(1, 5);
+        List<ColumnSchema> columns = COLUMNS.subList(1, 5);
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        ByteArrayOutputStream actual = new ByteArrayOutputStream();
+        ParquetWriter writer =
+                new ParquetWriter(expected, columns, Map.of("key", "value"), new ParquetWriter.Layout(64, 1, false));
+        ParquetAssembler assembler = new ParquetAssembler(actual, columns, Map.of("key", "value"));
+        RowGroupEncoder encoder = new RowGroupEncoder(columns, 64);
+        Random random = new Random(rowGroupCount);
+        for (int group = 0; group < rowGroupCount; group++) {
+            BatchBuilder rows = new BatchBuilder(types);
+            while (rows.getRowCount() < 64) {
+                rows.appendObjects(random.nextLong(), random.nextInt(3), random.nextFloat(), random.nextBoolean());
+            }
+            writer.write(rows.getBatch());
+            int splitColumn = random.nextInt(1, columns.size());
+            encoder.encodeColumns(List.of(rows.getBatch()), 0, splitColumn);
+            assembler.appendColumns(encoder);
+            encoder.encodeColumns(List.of(rows.getBatch()), splitColumn, columns.size());
+            assembler.appendColumns(encoder);
+        }
+        writer.finish();
+        assembler.serializeFooter().writeTo(actual);
+        assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
+    }
+
     private static Batch createBatch(Random random, int distinctCount) {
         BatchBuilder builder = new BatchBuilder(TYPES);
         for (int row = random.nextInt(4000); row >= 0; row--) {
@@ -53,10 +84,10 @@ class RowGroupEncoderTest {
 
     private static byte[] writeFile(RowGroupEncoder encoder, List<Batch> batches) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        ParquetWriter writer = new ParquetWriter(file, COLUMNS, Map.of());
-        encoder.encodeRows(batches);
-        writer.appendRowGroup(encoder);
-        writer.finish();
+        ParquetAssembler assembler = new ParquetAssembler(file, COLUMNS, Map.of());
+        encoder.encodeColumns(batches, 0, COLUMNS.size());
+        assembler.appendColumns(encoder);
+        assembler.serializeFooter().writeTo(file);
         return file.toByteArray();
     }
 }

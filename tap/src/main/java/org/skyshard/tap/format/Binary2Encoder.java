@@ -1,10 +1,12 @@
 package org.skyshard.tap.format;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.OutputColumn;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 
 /** Writes a VOTable in the BINARY2 serialization: {@link Binary2Rows} in Base64. */
@@ -21,9 +23,9 @@ final class Binary2Encoder implements ResultEncoder {
     /** The bytes not yet in Base64. Up to two wait for the next segment. */
     private final OutputBuffer rows = new OutputBuffer();
 
-    Binary2Encoder(QueryResult result, OutputBuffer output) {
+    Binary2Encoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
-        types = OutputTypes.resolveVoTableTypes(result);
+        types = OutputTypes.resolveVoTableTypes(result, knownColumns);
         overflow = result.isOverflow();
         output.appendText(VoTableDocument.formatHeader(result, types) + "<BINARY2>\n<STREAM encoding=\"base64\">\n");
     }
@@ -38,9 +40,26 @@ final class Binary2Encoder implements ResultEncoder {
     }
 
     @Override
-    public void encodeTrailer() {
-        moveAsBase64(rows.getSize());
-        output.appendText(STREAM_END + VoTableDocument.formatTrailer(overflow));
+    public ByteString encodeTrailer() {
+        String lastLine = rows.getSize() == 0
+                ? ""
+                : Base64.getEncoder().encodeToString(getPendingBytes().toByteArray()) + "\n";
+        return ByteString.copyFromUtf8(lastLine + STREAM_END + VoTableDocument.formatTrailer(overflow));
+    }
+
+    @Override
+    public List<OutputColumn> describeColumns() {
+        return OutputTypes.describeTypes(types);
+    }
+
+    @Override
+    public ByteString getPendingBytes() {
+        return ByteString.copyFrom(rows.getArray(), 0, rows.getSize());
+    }
+
+    @Override
+    public void resumeEncoding(ByteString pendingBytes) {
+        rows.write(pendingBytes.toByteArray());
     }
 
     @Override

@@ -21,7 +21,7 @@ final class BufferedSegmentEncoder implements ResultEncoder.SegmentEncoder {
     }
 
     @Override
-    public void encodeRows(List<Batch> batches) {
+    public void encodeRows(List<Batch> batches, int firstColumn, int endColumn) {
         segment.clear();
         batches.forEach(batch -> batchEncoder.accept(batch, segment));
     }

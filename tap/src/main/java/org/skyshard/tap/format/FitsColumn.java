@@ -8,6 +8,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** The layout of one FITS column, which depends on its values: the width of text, and an unused integer for NULL. */
 final class FitsColumn {
@@ -51,13 +52,22 @@ final class FitsColumn {
         }
     }
 
-    int getWidth() {
+    OutputColumn describeColumn() {
+        OutputColumn.Builder column = OutputColumn.newBuilder()
+                .setType(type.name())
+                .setWidth(getWidth())
+                .setForm(getForm());
+        getNullValue().ifPresent(column::setNullValue);
+        return column.build();
+    }
+
+    private int getWidth() {
         int width = BinaryValues.getWidth(type);
         return width == 0 ? maxLength : needsWidening() ? 2 * width : width;
     }
 
     /** Returns the value of TFORM. */
-    String getForm() {
+    private String getForm() {
         return switch (type) {
             case BOOLEAN -> "L";
             case SMALLINT, INTEGER, BIGINT -> getWidth() == 2 ? "I" : getWidth() == 4 ? "J" : "K";
@@ -68,7 +78,7 @@ final class FitsColumn {
     }
 
     /** Returns the value of TNULL, if the column has NULL integers. */
-    OptionalLong getNullValue() {
+    private OptionalLong getNullValue() {
         if (needsWidening() && type == DataType.BIGINT) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,

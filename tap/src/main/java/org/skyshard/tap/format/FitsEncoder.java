@@ -2,6 +2,7 @@ package org.skyshard.tap.format;
 
 import static org.skyshard.tap.format.BinaryValues.BLOCK_ROW_COUNT;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** Writes a FITS binary table. It reads the result twice, because the header holds text widths and NULL values. */
 final class FitsEncoder implements ResultEncoder {
@@ -25,16 +27,15 @@ final class FitsEncoder implements ResultEncoder {
 
     private final OutputBuffer output;
     private final List<DataType> types;
-    private final FitsColumn[] columns;
+    private final OutputColumn[] columns;
     private final int rowBytes;
     private final long dataBytes;
 
-    FitsEncoder(QueryResult result, OutputBuffer output) {
+    FitsEncoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
-        List<DataType> outputTypes = OutputTypes.resolveDecimals(result);
-        types = outputTypes;
-        columns = measureColumns(result, outputTypes);
-        rowBytes = Arrays.stream(columns).mapToInt(FitsColumn::getWidth).sum();
+        columns = (knownColumns.isEmpty() ? measureColumns(result) : knownColumns).toArray(OutputColumn[]::new);
+        types = OutputTypes.parseTypes(List.of(columns));
+        rowBytes = Arrays.stream(columns).mapToInt(OutputColumn::getWidth).sum();
         dataBytes = result.getRowCount() * rowBytes;
         if (columns.length > MAX_COLUMN_COUNT || rowBytes > MAX_ROW_BYTES) {
             throw new SkyshardException(
@@ -51,7 +52,8 @@ final class FitsEncoder implements ResultEncoder {
         output.appendText(createTableHeader(result).formatBlocks());
     }
 
-    private static FitsColumn[] measureColumns(QueryResult result, List<DataType> types) {
+    private static List<OutputColumn> measureColumns(QueryResult result) {
+        List<DataType> types = OutputTypes.resolveDecimals(result);
         FitsColumn[] columns = new FitsColumn[types.size()];
         Arrays.setAll(
                 columns, index -> new FitsColumn(result.getColumns().get(index).name(), types.get(index)));
@@ -62,7 +64,7 @@ final class FitsEncoder implements ResultEncoder {
                         batch.rowCount());
             }
         });
-        return columns;
+        return Arrays.stream(columns).map(FitsColumn::describeColumn).toList();
     }
 
     private FitsHeader createTableHeader(QueryResult result) {
@@ -91,7 +93,9 @@ final class FitsEncoder implements ResultEncoder {
                     .addString("TUNIT" + number, column.unit())
                     .addString("TUCD" + number, column.ucd())
                     .addString("TCOMM" + number, column.description());
-            columns[index].getNullValue().ifPresent(value -> header.addValue("TNULL" + number, value));
+            if (columns[index].hasNullValue()) {
+                header.addValue("TNULL" + number, columns[index].getNullValue());
+            }
         }
         return header;
     }
@@ -119,7 +123,7 @@ final class FitsEncoder implements ResultEncoder {
                         putString(strings, firstRow + index, segment.getArray(), positions[index] + offset, width);
                     }
                 } else {
-                    long nullValue = columns[column].getNullValue().orElse(0);
+                    long nullValue = columns[column].getNullValue();
                     BinaryValues.putColumn(
                             vectors[column],
                             width,
@@ -147,7 +151,12 @@ final class FitsEncoder implements ResultEncoder {
     }
 
     @Override
-    public void encodeTrailer() {
-        output.write(new byte[Math.floorMod(-dataBytes, FitsHeader.BLOCK_BYTES)]);
+    public ByteString encodeTrailer() {
+        return ByteString.copyFrom(new byte[Math.floorMod(-dataBytes, FitsHeader.BLOCK_BYTES)]);
+    }
+
+    @Override
+    public List<OutputColumn> describeColumns() {
+        return List.of(columns);
     }
 }

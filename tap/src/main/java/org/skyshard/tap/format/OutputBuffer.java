@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growable byte array for one thread, which encoders fill directly. */
@@ -45,6 +46,13 @@ final class OutputBuffer extends OutputStream {
             write(source.bytes, 0, source.size);
         }
         source.clear();
+    }
+
+    /** Empties the buffer and returns its contents, which the next append overwrites. */
+    ByteBuffer drainBytes() {
+        ByteBuffer contents = ByteBuffer.wrap(bytes, 0, size);
+        size = 0;
+        return contents;
     }
 
     void clear() {

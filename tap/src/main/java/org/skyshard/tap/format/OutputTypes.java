@@ -14,6 +14,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** Converts the SQL types that VOTable and FITS lack, DECIMAL and TIMESTAMP, without losing a digit. */
 final class OutputTypes {
@@ -42,7 +43,10 @@ final class OutputTypes {
      * As {@link #resolveDecimals}, with BINARY, which is written as VOTable's {@code char}, for uploaded text that is all
      * ASCII. A client then gets back the datatype that it sent.
      */
-    static List<DataType> resolveVoTableTypes(QueryResult result) {
+    static List<DataType> resolveVoTableTypes(QueryResult result, List<OutputColumn> knownColumns) {
+        if (!knownColumns.isEmpty()) {
+            return parseTypes(knownColumns);
+        }
         List<DataType> types = resolveDecimals(result);
         for (int index = 0; index < types.size(); index++) {
             ColumnSchema column = result.getColumns().get(index);
@@ -61,6 +65,18 @@ final class OutputTypes {
             });
         }
         return types;
+    }
+
+    static List<OutputColumn> describeTypes(List<DataType> types) {
+        return types.stream()
+                .map(type -> OutputColumn.newBuilder().setType(type.name()).build())
+                .toList();
+    }
+
+    static List<DataType> parseTypes(List<OutputColumn> columns) {
+        return columns.stream()
+                .map(column -> DataType.valueOf(column.getType()))
+                .toList();
     }
 
     /** Reads the whole result once, for a header that depends on the values. */

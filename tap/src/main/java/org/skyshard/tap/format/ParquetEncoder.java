@@ -1,22 +1,24 @@
 package org.skyshard.tap.format;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.storage.parquet.ParquetAssembler;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.parquet.RowGroupEncoder;
 
 /** Writes Parquet, with the release and the query status in the file's key-value metadata. */
 final class ParquetEncoder implements ResultEncoder {
     private final List<ColumnSchema> columns;
-    private final ParquetWriter writer;
+    private final ParquetAssembler assembler;
 
     ParquetEncoder(QueryResult result, OutputBuffer output) throws IOException {
         columns = result.getColumns();
-        writer = new ParquetWriter(
+        assembler = new ParquetAssembler(
                 output,
                 result.getColumns(),
                 ImmutableMap.of(
@@ -26,30 +28,29 @@ final class ParquetEncoder implements ResultEncoder {
                         result.isOverflow() ? "OVERFLOW" : "OK"));
     }
 
-    /** Returns the size of a row group before encoding. A download's buffers grow with it, and its footer with their number. */
-    static int chooseSegmentBytes(QueryResult result) {
-        long estimatedBytes = result.getRowCount() * result.getColumns().size() * Float.BYTES;
-        return Math.clamp(estimatedBytes / 2000, 3 << 20, 32 << 20);
-    }
-
     @Override
     public SegmentEncoder createSegmentEncoder() {
         RowGroupEncoder rowGroup = new RowGroupEncoder(columns, ParquetWriter.Layout.RESULT.pageRowCount());
         return new SegmentEncoder() {
             @Override
-            public void encodeRows(List<Batch> batches) throws IOException {
-                rowGroup.encodeRows(batches);
+            public void encodeRows(List<Batch> batches, int firstColumn, int endColumn) throws IOException {
+                rowGroup.encodeColumns(batches, firstColumn, endColumn);
             }
 
             @Override
             public void appendRows() throws IOException {
-                writer.appendRowGroup(rowGroup);
+                assembler.appendColumns(rowGroup);
             }
         };
     }
 
     @Override
-    public void encodeTrailer() throws IOException {
-        writer.finish();
+    public ByteString encodeTrailer() throws IOException {
+        return assembler.serializeFooter();
+    }
+
+    @Override
+    public void resumeEncoding(ByteString pendingBytes) {
+        assembler.omitFooter();
     }
 }

@@ -1,19 +1,21 @@
 package org.skyshard.tap.format;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /**
  * Appends one result to the buffer that it was created with; construction appends the header. The rows are encoded in
  * segments, several at once. Calls that append are sequential, and the buffer may be emptied between them. The bytes
- * depend only on the result and its segments, so that a download can be resumed.
+ * depend only on the result and its segments, so that another encoder can continue at the start of any segment.
  */
 interface ResultEncoder {
     /** Encodes one segment at a time, for one thread at a time. */
     interface SegmentEncoder {
-        /** Touches no state that other segment encoders share. */
-        void encodeRows(List<Batch> batches) throws IOException;
+        /** Touches no state that other segment encoders share. Only a columnar format gets fewer than all columns. */
+        void encodeRows(List<Batch> batches, int firstColumn, int endColumn) throws IOException;
 
         /** Appends the encoded rows to the result's buffer. */
         void appendRows() throws IOException;
@@ -21,8 +23,24 @@ interface ResultEncoder {
 
     SegmentEncoder createSegmentEncoder();
 
-    default void encodeTrailer() throws IOException {}
+    /** Returns the bytes that follow the last segment. */
+    default ByteString encodeTrailer() throws IOException {
+        return ByteString.EMPTY;
+    }
 
     /** Ends the document with an error marker, if the format has one. */
     default void encodeFailure(String message) {}
+
+    /** Returns what the encoder has derived from the values, which saves another encoder a pass over them. */
+    default List<OutputColumn> describeColumns() {
+        return List.of();
+    }
+
+    /** Returns the bytes of appended segments that are not yet in the buffer. */
+    default ByteString getPendingBytes() {
+        return ByteString.EMPTY;
+    }
+
+    /** Makes a new encoder continue after another one's segments. It cannot encode the trailer then. */
+    default void resumeEncoding(ByteString pendingBytes) {}
 }

@@ -1,14 +1,17 @@
 package org.skyshard.tap.format;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** The values of RESPONSEFORMAT. Media types that name the same encoding are separate, because each is echoed. */
 public enum ResultFormat {
@@ -56,6 +59,13 @@ public enum ResultFormat {
         return format;
     }
 
+    /** Returns the first format whose files have this extension. */
+    public static Optional<ResultFormat> findByExtension(String extension) {
+        return Arrays.stream(values())
+                .filter(format -> format.fileExtension.equals(extension))
+                .findFirst();
+    }
+
     /** Also removes plus signs, which arrive as spaces when a client does not escape them. */
     private static String normalizeName(String name) {
         return name.toLowerCase(Locale.ROOT).replaceAll("[\\s+\"]", "").replace(";charset=utf-8", "");
@@ -78,13 +88,15 @@ public enum ResultFormat {
         return aliases;
     }
 
-    ResultEncoder createEncoder(QueryResult result, OutputBuffer output) throws IOException {
+    /** {@code knownColumns} is empty, or from {@link ResultEncoder#describeColumns}. */
+    ResultEncoder createEncoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output)
+            throws IOException {
         return switch (this) {
-            case VOTABLE, VOTABLE_BINARY2, VOTABLE_XML -> new Binary2Encoder(result, output);
-            case VOTABLE_TABLEDATA -> new TableDataEncoder(result, output);
+            case VOTABLE, VOTABLE_BINARY2, VOTABLE_XML -> new Binary2Encoder(result, knownColumns, output);
+            case VOTABLE_TABLEDATA -> new TableDataEncoder(result, knownColumns, output);
             case CSV -> new DelimitedEncoder(result.getColumns(), ',', output);
             case TSV -> new DelimitedEncoder(result.getColumns(), '\t', output);
-            case FITS -> new FitsEncoder(result, output);
+            case FITS -> new FitsEncoder(result, knownColumns, output);
             case PARQUET -> new ParquetEncoder(result, output);
         };
     }

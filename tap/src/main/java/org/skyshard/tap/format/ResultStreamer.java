@@ -1,48 +1,25 @@
 package org.skyshard.tap.format;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import org.skyshard.common.SkyshardException;
+import java.util.List;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.coordinator.protocol.SeekPoint;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
-import org.skyshard.tap.format.SegmentReader.Segment;
 import org.skyshard.tap.http.BufferBudget;
 
 /**
- * Encodes results. A small one is encoded on the calling thread and written once. The segments of a large one are
- * encoded in parallel on a bounded pool of platform threads, because virtual threads are not time-sliced and would delay
- * lookups; virtual threads meanwhile write earlier segments and read the next, so a stalled client occupies no pool thread.
+ * Encodes results. A small one is encoded on the calling thread and written once, and a large one by the {@link
+ * SegmentPipeline}. After a failure there is no last write, and the caller must break the connection. Thread-safe.
  */
 public final class ResultStreamer implements AutoCloseable {
     /** About 1 ms of encoding in the slowest format. */
     private static final long MAX_INLINE_VALUE_COUNT = 16 << 10;
-
-    /** Results of interactive size never queue behind downloads. */
-    private static final long MAX_UNRESERVED_VALUE_COUNT = 512 << 10;
-
-    /** Before encoding, for the formats other than Parquet. */
-    private static final int SEGMENT_BYTES = 512 << 10;
-
-    /** A segment's rows and their text. */
-    private static final int SEGMENT_BUFFER_BYTES = 4 << 20;
-
-    /** A row group exists as rows and as pages, and its last batch exceeds the nominal size. */
-    private static final int ROW_GROUP_BUFFER_RATIO = 3;
-
-    /** The segments between reading and writing. A download gets more than the minimum only while memory is plentiful. */
-    private static final int MIN_SEGMENT_COUNT = 2;
-
-    private static final int MAX_SEGMENT_COUNT = 10;
 
     /** A socket write first copies all of its bytes, however few of them the socket accepts. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
@@ -50,126 +27,148 @@ public final class ResultStreamer implements AutoCloseable {
     /** Receives the bytes, one call at a time but on any thread, and must be done with each buffer when it returns. */
     public interface Output {
         void writeBytes(ByteBuffer bytes, boolean last) throws IOException;
+
+        /** Receives the format's error marker. A resumable download omits it, since it would remain in the client's file. */
+        default void writeErrorMarker(ByteBuffer bytes) throws IOException {}
     }
 
-    private final ExecutorService encoderPool;
-    private final int maxSegmentCount;
+    private final SegmentPipeline pipeline;
     private final BufferBudget memory;
-    private final Duration stallTimeout;
 
     /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. */
     public ResultStreamer(int threadCount, BufferBudget memory, Duration stallTimeout) {
-        this.stallTimeout = stallTimeout;
         this.memory = memory;
-        maxSegmentCount = Math.clamp(threadCount + 1, MIN_SEGMENT_COUNT, MAX_SEGMENT_COUNT);
-        encoderPool = Executors.newFixedThreadPool(
-                threadCount,
-                Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
+        pipeline = new SegmentPipeline(threadCount, memory, stallTimeout);
     }
 
-    /** Writes the whole result. After a failure there is no last write, and the caller must break the connection. */
-    public void streamResult(QueryResult result, ResultFormat format, Output output) throws IOException {
-        long valueCount = result.getRowCount() * result.getColumns().size();
-        boolean isParquet = format == ResultFormat.PARQUET;
-        int segmentBytes = isParquet ? ParquetEncoder.chooseSegmentBytes(result) : SEGMENT_BYTES;
-        long bufferBytes = valueCount <= MAX_UNRESERVED_VALUE_COUNT
-                ? 0
-                : isParquet ? (long) ROW_GROUP_BUFFER_RATIO * segmentBytes : SEGMENT_BUFFER_BYTES;
-        // One more for the segment that is being read and the bytes that are being written.
-        try (BufferBudget.Reservation reservation = memory.reserveBytes((MIN_SEGMENT_COUNT + 1) * bufferBytes)) {
-            int segmentCount = MIN_SEGMENT_COUNT;
-            while (bufferBytes > 0 && segmentCount < maxSegmentCount && reservation.tryGrowBy(bufferBytes)) {
-                segmentCount++;
-            }
+    public static long getLength(ResultLayout layout) {
+        return layout.getSeekPointsList().getLast().getByteOffset()
+                + layout.getTrailer().size();
+    }
+
+    /** Returns true if encoding the result now would make no download queue. */
+    public boolean hasMemoryFor(QueryResult result, ResultFormat format) {
+        return memory.hasFreeBytes(createPlan(result, format).getRequiredBytes());
+    }
+
+    /** Writes the whole result, and returns its layout. */
+    public ResultLayout streamResult(QueryResult result, ResultFormat format, Output output) throws IOException {
+        try (SegmentPipeline.Run run = pipeline.reserveRun(createPlan(result, format))) {
             OutputBuffer buffer = new OutputBuffer();
-            ResultEncoder encoder = format.createEncoder(result, buffer);
-            try (BatchSource source = result.openRows()) {
-                if (valueCount <= MAX_INLINE_VALUE_COUNT) {
-                    SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
-                    segmentEncoder.encodeRows(new SegmentReader(source, result.getRowCount(), Long.MAX_VALUE)
-                            .readSegment()
-                            .batches());
-                    segmentEncoder.appendRows();
-                    encoder.encodeTrailer();
-                    writeBuffer(buffer, output, true);
-                } else {
-                    streamSegments(
-                            new SegmentReader(source, result.getRowCount(), segmentBytes),
-                            segmentCount,
-                            encoder,
-                            buffer,
-                            output);
-                }
-            }
+            ResultEncoder encoder = format.createEncoder(result, List.of(), buffer);
+            return result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT
+                    ? streamInline(result, encoder, buffer, output)
+                    : streamSegments(result, run, encoder, buffer, output);
         }
     }
 
-    private void streamSegments(
-            SegmentReader reader, int segmentCount, ResultEncoder encoder, OutputBuffer buffer, Output output)
+    /** Writes the bytes {@code [firstOffset, endOffset)}, and reads only the rows between the seek points around them. */
+    public void streamRange(
+            QueryResult result,
+            ResultFormat format,
+            ResultLayout layout,
+            long firstOffset,
+            long endOffset,
+            Output output)
             throws IOException {
-        // A stack, so that no more buffers are allocated than are in use at once.
-        Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
-        try (BackgroundWriter writer = new BackgroundWriter(memory, stallTimeout)) {
-            for (boolean first = true; ; first = false) {
-                Segment segment;
-                try {
-                    segment = reader.readSegment();
-                } catch (RuntimeException failure) {
-                    if (!first) {
-                        writer.startWrite(() -> {
-                            encoder.encodeFailure(
-                                    SkyshardException.classify(failure).getMessage());
-                            writeBuffer(buffer, output, false);
-                        });
-                    }
-                    throw failure;
-                }
-                writer.waitForWrites(segmentCount - 1);
-                SegmentEncoder segmentEncoder =
-                        Objects.requireNonNullElseGet(idleEncoders.poll(), encoder::createSegmentEncoder);
-                Future<?> encoding = encoderPool.submit(() -> {
-                    segmentEncoder.encodeRows(segment.batches());
-                    return null;
-                });
-                boolean last = segment.last();
-                writer.startWrite(() -> {
-                    waitForTask(encoding);
-                    segmentEncoder.appendRows();
-                    idleEncoders.push(segmentEncoder);
-                    if (last) {
-                        encoder.encodeTrailer();
-                    }
-                    writeBuffer(buffer, output, last);
-                });
-                if (last) {
-                    writer.waitForWrites(0);
-                    return;
-                }
+        RangeWriter range =
+                new RangeWriter(layout, firstOffset, endOffset, (bytes, last) -> writeSlices(bytes, output, last));
+        if (range.getRowCount() > 0) {
+            try (SegmentPipeline.Run run = pipeline.reserveRun(createPlan(result, format))) {
+                OutputBuffer buffer = new OutputBuffer();
+                ResultEncoder encoder = format.createEncoder(result, layout.getColumnsList(), buffer);
+                buffer.clear();
+                SeekPoint start = range.getFirstSeekPoint();
+                encoder.resumeEncoding(start.getPendingBytes());
+                run.encodeRows(
+                        result,
+                        start.getRowIndex(),
+                        range.getRowCount(),
+                        encoder,
+                        () -> range.writeRows(buffer.drainBytes()));
             }
         }
+        range.finishRange();
     }
 
-    private static void writeBuffer(OutputBuffer buffer, Output output, boolean last) throws IOException {
-        int offset = 0;
-        do {
-            int length = Math.min(MAX_WRITE_BYTES, buffer.getSize() - offset);
-            output.writeBytes(
-                    ByteBuffer.wrap(buffer.getArray(), offset, length), last && offset + length == buffer.getSize());
+    /** The layout has all bytes in its header. */
+    private static ResultLayout streamInline(
+            QueryResult result, ResultEncoder encoder, OutputBuffer buffer, Output output) throws IOException {
+        try (BatchSource source = result.openRows()) {
+            SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
+            segmentEncoder.encodeRows(
+                    new SegmentReader(source, result.getRowCount(), Long.MAX_VALUE)
+                            .readSegment()
+                            .batches(),
+                    0,
+                    result.getColumns().size());
+            segmentEncoder.appendRows();
+        }
+        encoder.encodeTrailer().writeTo(buffer);
+        ByteBuffer bytes = buffer.drainBytes();
+        writeSlices(bytes, output, true);
+        return ResultLayout.newBuilder()
+                .setHeader(UnsafeByteOperations.unsafeWrap(bytes))
+                .addSeekPoints(SeekPoint.newBuilder().setByteOffset(bytes.remaining()))
+                .build();
+    }
+
+    private static ResultLayout streamSegments(
+            QueryResult result, SegmentPipeline.Run run, ResultEncoder encoder, OutputBuffer buffer, Output output)
+            throws IOException {
+        ByteString header = ByteString.copyFrom(buffer.drainBytes());
+        LayoutRecorder recorder = new LayoutRecorder(encoder, header);
+        run.encodeRows(result, 0, result.getRowCount(), encoder, new SegmentPipeline.Listener() {
+            // The header waits for the first rows, so that an unreadable result gets an error status.
+            private boolean headerWritten;
+
+            @Override
+            public void handleBytes() throws IOException {
+                if (!headerWritten) {
+                    headerWritten = true;
+                    writeSlices(header.asReadOnlyByteBuffer(), output, false);
+                }
+                ByteBuffer bytes = buffer.drainBytes();
+                recorder.addBytes(bytes);
+                writeSlices(bytes, output, false);
+            }
+
+            @Override
+            public void handleSegmentEnd(long rowCount) {
+                if (rowCount < result.getRowCount()) {
+                    recorder.endSegment(rowCount);
+                }
+            }
+
+            @Override
+            public void handleReadFailure(String message) throws IOException {
+                encoder.encodeFailure(message);
+                output.writeErrorMarker(buffer.drainBytes());
+            }
+        });
+        ResultLayout layout = recorder.buildLayout(result.getRowCount());
+        for (ByteBuffer bytes : layout.getTrailer().asReadOnlyByteBufferList()) {
+            writeSlices(bytes, output, false);
+        }
+        output.writeBytes(ByteBuffer.allocate(0), true);
+        return layout;
+    }
+
+    private static EncodingPlan createPlan(QueryResult result, ResultFormat format) {
+        return EncodingPlan.createPlan(result.getRowCount(), result.getColumns().size(), format);
+    }
+
+    /** Leaves the position of {@code bytes} unchanged. */
+    private static void writeSlices(ByteBuffer bytes, Output output, boolean last) throws IOException {
+        for (int offset = bytes.position(); offset < bytes.limit(); ) {
+            int length = Math.min(MAX_WRITE_BYTES, bytes.limit() - offset);
+            output.writeBytes(bytes.slice(offset, length), last && offset + length == bytes.limit());
             offset += length;
-        } while (offset < buffer.getSize());
-        buffer.clear();
-    }
-
-    private static void waitForTask(Future<?> task) {
-        try {
-            Uninterruptibles.getUninterruptibly(task);
-        } catch (ExecutionException e) {
-            throw SkyshardException.classify(e);
         }
     }
 
     @Override
     public void close() {
-        encoderPool.shutdown();
+        pipeline.close();
     }
 }

@@ -11,6 +11,9 @@ import org.skyshard.common.vector.Vectors;
 
 /** Groups a result's batches into segments, and checks the row count that the headers have announced. For one thread. */
 final class SegmentReader {
+    /** The heap of a vector apart from its values, which dominates in batches of a few rows. */
+    private static final int VECTOR_OVERHEAD_BYTES = 32;
+
     record Segment(List<Batch> batches, boolean last) {}
 
     private final BatchSource source;
@@ -22,6 +25,11 @@ final class SegmentReader {
         this.source = source;
         this.expectedRowCount = expectedRowCount;
         this.segmentBytes = segmentBytes;
+    }
+
+    /** Returns the rows of all segments so far. */
+    long getRowCount() {
+        return rowCount;
     }
 
     /** Reads until the segment has its size, in which each value counts as 4 bytes at least. */
@@ -38,8 +46,10 @@ final class SegmentReader {
             } else if (batch.rowCount() > 0) {
                 batches.add(batch);
                 for (ColumnVector column : batch.columns()) {
-                    byteCount += Math.max(
-                            (long) Float.BYTES * batch.rowCount(), Vectors.getByteSize(column, batch.rowCount()));
+                    byteCount += VECTOR_OVERHEAD_BYTES
+                            + Math.max(
+                                    (long) Float.BYTES * batch.rowCount(),
+                                    Vectors.getByteSize(column, batch.rowCount()));
                 }
             }
         }

@@ -3,11 +3,13 @@ package org.skyshard.tap.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.OutputColumn;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 
 /** Writes a VOTable in the TABLEDATA serialization, where an empty cell is NULL. */
@@ -20,9 +22,9 @@ final class TableDataEncoder implements ResultEncoder {
     private final List<DataType> types;
     private final boolean overflow;
 
-    TableDataEncoder(QueryResult result, OutputBuffer output) {
+    TableDataEncoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
-        types = OutputTypes.resolveVoTableTypes(result);
+        types = OutputTypes.resolveVoTableTypes(result, knownColumns);
         overflow = result.isOverflow();
         output.appendText(VoTableDocument.formatHeader(result, types) + "<TABLEDATA>\n");
     }
@@ -51,8 +53,13 @@ final class TableDataEncoder implements ResultEncoder {
     }
 
     @Override
-    public void encodeTrailer() {
-        output.appendText("</TABLEDATA>\n" + VoTableDocument.formatTrailer(overflow));
+    public ByteString encodeTrailer() {
+        return ByteString.copyFromUtf8("</TABLEDATA>\n" + VoTableDocument.formatTrailer(overflow));
+    }
+
+    @Override
+    public List<OutputColumn> describeColumns() {
+        return OutputTypes.describeTypes(types);
     }
 
     @Override

@@ -30,6 +30,10 @@ public final class BufferBudget {
         return new Reservation(mebibytes);
     }
 
+    public boolean hasFreeBytes(long byteCount) {
+        return !hasQueuedRequests() && freeMebibytes.availablePermits() >= byteCount >> 20;
+    }
+
     public boolean hasQueuedRequests() {
         return freeMebibytes.hasQueuedThreads();
     }

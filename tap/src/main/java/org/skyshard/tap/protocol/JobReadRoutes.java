@@ -4,15 +4,12 @@ import com.google.common.base.Enums;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
-import org.skyshard.coordinator.api.QueryResult;
-import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.VoTableDocument;
 import org.skyshard.tap.http.Access;
@@ -20,21 +17,16 @@ import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.RouteHandler;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
-import org.skyshard.tap.monitoring.QueryEvent;
 
-/** The GET requests under {@code /tap/async}. */
+/** The GET requests under {@code /tap/async}, other than {@link ResultRoutes}. */
 public final class JobReadRoutes implements Routes {
     private static final long MAX_WAIT_SECONDS = 60;
 
     private final JobService jobService;
-    private final QueryService queryService;
     private final JobAccess jobs;
-    private final ProtocolContext context;
 
-    public JobReadRoutes(JobService jobService, QueryService queryService, ProtocolContext context) {
-        this.queryService = queryService;
+    public JobReadRoutes(JobService jobService) {
         this.jobService = jobService;
-        this.context = context;
         jobs = new JobAccess(jobService);
     }
 
@@ -60,11 +52,6 @@ public final class JobReadRoutes implements Routes {
                 router,
                 "/{id}/results",
                 call -> call.sendXml(UwsDocuments.formatResults(jobs.getOwnJob(call), call.getBaseUrl())));
-        addRoute(
-                router,
-                "/{id}/results/result",
-                call -> context.recorder()
-                        .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
     }
 
     private static void addRoute(Router router, String suffix, RouteHandler handler) {
@@ -110,27 +97,5 @@ public final class JobReadRoutes implements Routes {
             throw new SkyshardException(ErrorCode.NOT_FOUND, "the job has no parameter " + name);
         }
         call.sendText(value);
-    }
-
-    /** As an extension, the request's own RESPONSEFORMAT overrides the job's. */
-    private void sendResult(HttpCall call, QueryEvent event) throws IOException {
-        event.setJobId(call.getPathParameter("id"));
-        JobStatus recent = jobs.getRecentOwnJob(call);
-        JobStatus job = recent.phase() == JobPhase.COMPLETED ? recent : jobs.getOwnJob(call);
-        if (job.phase() != JobPhase.COMPLETED) {
-            throw new SkyshardException(
-                    ErrorCode.NOT_FOUND,
-                    "job " + job.id() + " is " + job.phase() + " and has no result"
-                            + (job.error() == null ? "" : ": " + job.error().getMessage()));
-        }
-        QueryParameters query = QueryParameters.parseParameters(job.parameters());
-        Map<String, String> overrides = QueryParameters.selectParameters(call.getParameters());
-        String formatName = overrides.get("RESPONSEFORMAT");
-        ResultFormat format = formatName == null ? query.format() : ResultFormat.parseName(formatName);
-        try (QueryResult result = ZeroLimitResult.applyLimit(
-                queryService.openResultOnPeer(job.id()).orElseGet(() -> jobService.openResult(job.id())),
-                query.rowLimit())) {
-            event.setResult(result, context.resultSender().sendJobResult(call, job.id(), result, format));
-        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Striped;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,11 @@ public final class QuotaEnforcer {
         this.jobService = jobService;
     }
 
+    public OptionalLong getByteLimit(String user) {
+        Long limit = quotas.apply(user).maxStoredBytes();
+        return limit == null ? OptionalLong.empty() : OptionalLong.of(limit);
+    }
+
     /** Counts a synchronous query until {@link #endSyncQuery}, which must follow unless this throws. */
     void beginSyncQuery(String user) {
         Integer limit = quotas.apply(user).maxSyncQueries();
@@ -44,7 +50,10 @@ public final class QuotaEnforcer {
 
     JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
         Quota quota = quotas.apply(user);
-        if (quota.maxActiveJobs() == null && quota.maxStoredJobs() == null && quota.maxStoredRows() == null) {
+        if (quota.maxActiveJobs() == null
+                && quota.maxStoredJobs() == null
+                && quota.maxStoredRows() == null
+                && quota.maxStoredBytes() == null) {
             return creator.get();
         }
         Lock lock = userLocks.get(user);
@@ -57,6 +66,8 @@ public final class QuotaEnforcer {
             checkUsage(user, "max_active_jobs", activeCount, quota.maxActiveJobs(), "wait for a job, or abort one");
             checkUsage(user, "max_stored_jobs", jobs.size(), quota.maxStoredJobs(), "delete a job");
             checkUsage(user, "max_stored_rows", rowCount, quota.maxStoredRows(), "delete a job with a large result");
+            long byteCount = jobs.stream().mapToLong(JobStatus::byteCount).sum();
+            checkUsage(user, "max_stored_bytes", byteCount, quota.maxStoredBytes(), "delete a job with a large result");
             return creator.get();
         } finally {
             lock.unlock();

@@ -1,114 +1,123 @@
 package org.skyshard.tap.protocol;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.client.TapHeaders;
+import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
 import org.skyshard.tap.http.HttpCall;
 
 /**
  * Sends results over HTTP, always with a Content-Length or in chunks, so that a client can detect a truncated body.
- * A byte range is served by encoding the result again, which gives the same bytes on every coordinator.
+ * A byte range is served by encoding again the rows that the file's layout places there.
  */
 public final class ResultSender {
-    /** Part of each ETag: change it whenever an encoder's bytes change, so that no download resumes across versions. */
-    private static final int ENCODING_VERSION = 2;
+    /** Measuring a shorter file takes about a second at most. */
+    private static final long MIN_STORED_LAYOUT_FILE_BYTES = 256 << 20;
+
+    /** A download that has waited this long for its client may well be resumed, and a measurement is faster than it. */
+    private static final Duration LAYOUT_PREFETCH_DELAY = Duration.ofSeconds(10);
 
     private final ResultStreamer streamer;
-    private final Cache<String, Long> lengthsByEntityTag =
-            Caffeine.newBuilder().maximumSize(10_000).build();
+    private final ResultLayouts layouts;
 
-    public ResultSender(ResultStreamer streamer) {
+    public ResultSender(ResultStreamer streamer, JobService jobService) {
         this.streamer = streamer;
+        layouts = new ResultLayouts(streamer, jobService, MIN_STORED_LAYOUT_FILE_BYTES);
     }
 
-    /** Sends a whole result, and returns its bytes. */
+    /** Sends the result of a synchronous query, and returns its bytes. */
     long sendResult(HttpCall call, QueryResult result, ResultFormat format) throws IOException {
         setResultHeaders(call, result, format);
         if (!call.supportsChunks()) {
-            call.setHeader("Content-Length", Long.toString(measureLength(result, format)));
+            call.setHeader(
+                    "Content-Length",
+                    Long.toString(ResultStreamer.getLength(streamer.streamResult(result, format, (_, _) -> {}))));
         }
-        long[] byteCount = {0};
-        streamer.streamResult(result, format, (bytes, last) -> {
-            byteCount[0] += bytes.remaining();
-            call.writeBody(bytes, last);
-        });
-        return byteCount[0];
+        return ResultStreamer.getLength(streamer.streamResult(result, format, new ResultStreamer.Output() {
+            @Override
+            public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
+                call.writeBody(bytes, last);
+            }
+
+            @Override
+            public void writeErrorMarker(ByteBuffer bytes) throws IOException {
+                call.writeBody(bytes, false);
+            }
+        }));
     }
 
-    /** Sends a job's result or the requested range of it, and returns the bytes sent. */
-    long sendJobResult(HttpCall call, String jobId, QueryResult result, ResultFormat format) throws IOException {
-        String entityTag = "\"" + jobId + "-" + format + "-" + ENCODING_VERSION + "\"";
+    /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
+    long sendFile(HttpCall call, ResultFile file, QueryResult result) throws IOException {
+        String entityTag = "\"" + file.getKey() + "\"";
         call.setHeader("ETag", entityTag);
         call.setHeader("Accept-Ranges", "bytes");
-        call.setHeader(
-                "Content-Disposition", "attachment; filename=\"" + jobId + "." + format.getFileExtension() + "\"");
-        String rangeHeader = call.getHeader("Range");
-        String condition = call.getHeader("If-Range");
+        setResultHeaders(call, result, file.format());
+        String rangeHeader = findRangeHeader(call, entityTag);
         boolean isHead = call.getMethod().equals("HEAD");
-        if (!isHead
-                && (rangeHeader == null
-                        || !rangeHeader.matches("bytes=\\d*-\\d*")
-                        || (condition != null && !condition.equals(entityTag)))) {
-            long length = sendResult(call, result, format);
-            lengthsByEntityTag.put(entityTag, length);
-            return length;
+        ResultLayout layout = isHead || rangeHeader != null || !call.supportsChunks()
+                ? layouts.getLayout(file)
+                : layouts.findCachedLayout(file);
+        if (layout == null) {
+            return sendInChunks(call, file, result);
         }
-        Long cachedLength = lengthsByEntityTag.getIfPresent(entityTag);
-        long length = cachedLength != null ? cachedLength : measureLength(result, format);
-        lengthsByEntityTag.put(entityTag, length);
-        setResultHeaders(call, result, format);
-        if (isHead || rangeHeader == null) {
-            call.setHeader("Content-Length", Long.toString(length));
-            call.writeBody(ByteBuffer.allocate(0), true);
-            return 0;
+        long length = ResultStreamer.getLength(layout);
+        ByteRange range = new ByteRange(0, length - 1);
+        if (!isHead && rangeHeader != null) {
+            List<ByteRange> ranges = ByteRange.parse(List.of(rangeHeader), length);
+            if (ranges.isEmpty()) {
+                call.setStatus(HttpStatus.RANGE_NOT_SATISFIABLE_416);
+                call.setHeader("Content-Range", ByteRange.toNonSatisfiableHeaderValue(length));
+                call.writeBody(ByteBuffer.allocate(0), true);
+                return 0;
+            }
+            range = ranges.getFirst();
+            call.setStatus(HttpStatus.PARTIAL_CONTENT_206);
+            call.setHeader("Content-Range", range.toHeaderValue(length));
         }
-        List<ByteRange> ranges = ByteRange.parse(List.of(rangeHeader), length);
-        if (ranges.isEmpty()) {
-            call.setStatus(HttpStatus.RANGE_NOT_SATISFIABLE_416);
-            call.setHeader("Content-Range", ByteRange.toNonSatisfiableHeaderValue(length));
-            call.writeBody(ByteBuffer.allocate(0), true);
-            return 0;
-        }
-        sendRange(call, result, format, ranges.getFirst(), length);
-        return ranges.getFirst().getLength();
-    }
-
-    private void sendRange(HttpCall call, QueryResult result, ResultFormat format, ByteRange range, long length)
-            throws IOException {
-        call.setStatus(HttpStatus.PARTIAL_CONTENT_206);
-        call.setHeader("Content-Range", range.toHeaderValue(length));
         call.setHeader("Content-Length", Long.toString(range.getLength()));
-        long[] offset = {0};
-        try {
-            streamer.streamResult(result, format, (bytes, _) -> {
-                int start = Math.clamp(range.first() - offset[0], 0, bytes.remaining());
-                int end = Math.clamp(range.last() + 1 - offset[0], 0, bytes.remaining());
-                offset[0] += bytes.remaining();
-                boolean last = offset[0] > range.last();
-                if (start < end) {
-                    call.writeBody(bytes.slice(bytes.position() + start, end - start), last);
-                }
-                if (last) {
-                    throw new RangeCompleteException();
-                }
-            });
-        } catch (RangeCompleteException _) {
-            // The rest of the result is not needed.
+        if (isHead) {
+            call.writeBody(ByteBuffer.allocate(0), true);
+            return 0;
         }
+        streamer.streamRange(result, file.format(), layout, range.first(), range.last() + 1, call::writeBody);
+        return range.getLength();
     }
 
-    private long measureLength(QueryResult result, ResultFormat format) throws IOException {
-        long[] byteCount = {0};
-        streamer.streamResult(result, format, (bytes, _) -> byteCount[0] += bytes.remaining());
-        return byteCount[0];
+    /** Returns null unless the request is for a single range of this version of the file. */
+    private static @Nullable String findRangeHeader(HttpCall call, String entityTag) {
+        String header = call.getHeader("Range");
+        String condition = call.getHeader("If-Range");
+        return header != null && header.matches("bytes=\\d*-\\d*") && (condition == null || condition.equals(entityTag))
+                ? header
+                : null;
+    }
+
+    private long sendInChunks(HttpCall call, ResultFile file, QueryResult result) throws IOException {
+        ResultLayout layout = streamer.streamResult(result, file.format(), new ResultStreamer.Output() {
+            private long writeNanos;
+            private boolean prefetched;
+
+            @Override
+            public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
+                long startNanos = System.nanoTime();
+                call.writeBody(bytes, last);
+                writeNanos += System.nanoTime() - startNanos;
+                if (!prefetched && !last && writeNanos > LAYOUT_PREFETCH_DELAY.toNanos()) {
+                    prefetched = streamer.hasMemoryFor(result, file.format()) && layouts.tryPrefetchLayout(file);
+                }
+            }
+        });
+        layouts.addLayout(file, layout);
+        return ResultStreamer.getLength(layout);
     }
 
     private static void setResultHeaders(HttpCall call, QueryResult result, ResultFormat format) {
@@ -118,9 +127,5 @@ public final class ResultSender {
         if (result.isOverflow()) {
             call.setHeader(TapHeaders.OVERFLOW, "true");
         }
-    }
-
-    private static final class RangeCompleteException extends IOException {
-        private static final long serialVersionUID = 1;
     }
 }

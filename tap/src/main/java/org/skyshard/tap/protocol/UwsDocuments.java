@@ -95,6 +95,9 @@ final class UwsDocuments {
         if (job.phase() == JobPhase.COMPLETED) {
             xml.addElement("rowCount", job.rowCount());
         }
+        if (job.byteCount() > 0) {
+            xml.addElement("storedBytes", job.byteCount());
+        }
         if (job.error() != null) {
             xml.addElement("errorCode", job.error().getCode());
         }

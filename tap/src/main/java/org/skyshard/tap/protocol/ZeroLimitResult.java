@@ -34,7 +34,7 @@ record ZeroLimitResult(QueryResult source) implements QueryResult {
     }
 
     @Override
-    public BatchSource openRows() {
+    public BatchSource openRows(long firstRow, long rowCount) {
         return BatchSource.of(List.of());
     }
 

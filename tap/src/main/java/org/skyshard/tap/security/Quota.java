@@ -9,19 +9,22 @@ import org.jspecify.annotations.Nullable;
  * @param maxActiveJobs jobs that are PENDING, QUEUED or EXECUTING
  * @param maxStoredJobs jobs in any phase
  * @param maxStoredRows the rows of all stored results, at which new jobs are refused
+ * @param maxStoredBytes the bytes of all results, at which new jobs are refused and running ones fail
  */
 public record Quota(
         @Nullable Integer maxSyncQueries,
         @Nullable Integer maxActiveJobs,
         @Nullable Integer maxStoredJobs,
-        @Nullable Long maxStoredRows) {
-    public static final Quota UNLIMITED = new Quota(null, null, null, null);
+        @Nullable Long maxStoredRows,
+        @Nullable Long maxStoredBytes) {
+    public static final Quota UNLIMITED = new Quota(null, null, null, null, null);
 
     public Quota withDefaults(Quota defaults) {
         return new Quota(
                 maxSyncQueries != null ? maxSyncQueries : defaults.maxSyncQueries,
                 maxActiveJobs != null ? maxActiveJobs : defaults.maxActiveJobs,
                 maxStoredJobs != null ? maxStoredJobs : defaults.maxStoredJobs,
-                maxStoredRows != null ? maxStoredRows : defaults.maxStoredRows);
+                maxStoredRows != null ? maxStoredRows : defaults.maxStoredRows,
+                maxStoredBytes != null ? maxStoredBytes : defaults.maxStoredBytes);
     }
 }

@@ -1,0 +1,52 @@
+package org.skyshard.coordinator.api;
+
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Vectors;
+
+/** A range of another source's rows. A source that ends before the range does is an error. For one thread. */
+public final class RowRangeSource implements BatchSource {
+    private final BatchSource source;
+    private final long firstRow;
+    private final long endRow;
+    private long sourceRowCount;
+
+    public RowRangeSource(BatchSource source, long firstRow, long rowCount) {
+        this.source = source;
+        this.firstRow = firstRow;
+        this.endRow = firstRow + rowCount;
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+        while (sourceRowCount < endRow) {
+            Batch batch = source.readBatch();
+            if (batch == null) {
+                throw new SkyshardException(
+                        ErrorCode.CORRUPT_DATA,
+                        "the result ends " + (endRow - sourceRowCount) + " rows before its " + endRow + " rows");
+            }
+            int start = Math.clamp(firstRow - sourceRowCount, 0, batch.rowCount());
+            int count = Math.clamp(endRow - sourceRowCount, 0, batch.rowCount()) - start;
+            sourceRowCount += batch.rowCount();
+            if (count > 0) {
+                return new Batch(
+                        count,
+                        start == 0
+                                ? batch.columns()
+                                : batch.columns().stream()
+                                        .map(column -> Vectors.copyRange(column, start, count))
+                                        .toList());
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+}

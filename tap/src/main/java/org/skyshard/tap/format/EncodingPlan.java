@@ -1,0 +1,79 @@
+package org.skyshard.tap.format;
+
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * How a result is divided for encoding. It depends on no setting, so all coordinators produce the same bytes.
+ *
+ * @param segmentBytes the size of a segment before encoding; in Parquet, a segment is a row group
+ * @param tasksPerSegment each task encodes a range of a segment's columns
+ * @param taskBytes the heap of one task between reading and writing; 0 for a result that needs no reservation
+ * @param sharedBytes the heap that does not depend on the number of tasks in progress
+ */
+record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long sharedBytes) {
+    /** The tasks between reading and writing. A download gets more only while memory is plentiful. */
+    static final int MIN_TASK_COUNT = 2;
+
+    /** Results of interactive size never queue behind downloads. */
+    private static final long MAX_UNRESERVED_VALUE_COUNT = 512 << 10;
+
+    private static final int ROW_SEGMENT_BYTES = 512 << 10;
+
+    /** A segment's rows and their text. */
+    private static final int ROW_TASK_BYTES = 4 << 20;
+
+    private static final int MIN_ROW_GROUP_BYTES = 3 << 20;
+
+    /** Row groups grow beyond this only to keep the footer within {@link #TARGET_COLUMN_CHUNK_COUNT}. */
+    private static final int USUAL_MAX_ROW_GROUP_BYTES = 32 << 20;
+
+    private static final int MAX_ROW_GROUP_BYTES = 256 << 20;
+    private static final int TARGET_ROW_GROUP_COUNT = 2000;
+    private static final int TARGET_COLUMN_CHUNK_COUNT = 500_000;
+    private static final int FOOTER_BYTES_PER_COLUMN_CHUNK = 80;
+    private static final int COLUMN_TASK_INPUT_BYTES = 8 << 20;
+
+    /** Columns exist as vectors and as pages, and the last batch exceeds the nominal size. */
+    private static final int COLUMN_TASK_BUFFER_RATIO = 3;
+
+    static EncodingPlan createPlan(long rowCount, int columnCount, ResultFormat format) {
+        long valueCount = rowCount * columnCount;
+        boolean reserves = valueCount > MAX_UNRESERVED_VALUE_COUNT;
+        if (format != ResultFormat.PARQUET) {
+            return new EncodingPlan(ROW_SEGMENT_BYTES, 1, reserves ? ROW_TASK_BYTES : 0, 0);
+        } else if (!reserves) {
+            return new EncodingPlan(MIN_ROW_GROUP_BYTES, 1, 0, 0);
+        }
+        long estimatedBytes = valueCount * Float.BYTES;
+        int rowGroupBytes = Math.clamp(
+                estimatedBytes / TARGET_COLUMN_CHUNK_COUNT * columnCount,
+                Math.clamp(estimatedBytes / TARGET_ROW_GROUP_COUNT, MIN_ROW_GROUP_BYTES, USUAL_MAX_ROW_GROUP_BYTES),
+                MAX_ROW_GROUP_BYTES);
+        int taskCount = Math.min(columnCount, Math.ceilDiv(rowGroupBytes, COLUMN_TASK_INPUT_BYTES));
+        long footerBytes = Math.ceilDiv(estimatedBytes, rowGroupBytes) * columnCount * FOOTER_BYTES_PER_COLUMN_CHUNK;
+        // The next row group is read while the last columns of one are encoded.
+        long rowBytes = taskCount == 1 ? 0 : 2L * rowGroupBytes;
+        return new EncodingPlan(
+                rowGroupBytes,
+                taskCount,
+                (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
+                rowBytes + footerBytes);
+    }
+
+    /** Includes one more task, for the rows that are being read and the bytes that are being written. */
+    long getRequiredBytes() {
+        return sharedBytes + (MIN_TASK_COUNT + 1) * taskBytes;
+    }
+
+    /** Refuses row groups that could exhaust the heap. A smaller plan that exceeds the budget runs alone instead. */
+    void checkMemory(long budgetBytes) {
+        if (segmentBytes > USUAL_MAX_ROW_GROUP_BYTES && getRequiredBytes() > budgetBytes) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "this result needs " + getRequiredBytes()
+                            + " bytes of memory as one Parquet file, more than download_memory_bytes=" + budgetBytes
+                            + ": download the files that the job's results/parts lists");
+        }
+    }
+}

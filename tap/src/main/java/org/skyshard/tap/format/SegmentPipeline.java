@@ -1,0 +1,151 @@
+package org.skyshard.tap.format;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
+import org.skyshard.tap.format.SegmentReader.Segment;
+import org.skyshard.tap.http.BufferBudget;
+
+/**
+ * Encodes segments in parallel on a bounded pool of platform threads, because virtual threads are not time-sliced and would
+ * delay lookups. Virtual threads meanwhile write earlier segments and read the next, so a stalled client occupies no pool
+ * thread. Thread-safe.
+ */
+final class SegmentPipeline implements AutoCloseable {
+    private static final int MAX_TASK_COUNT = 10;
+
+    /** Called in the order of the result's bytes, one call at a time but on any thread. */
+    interface Listener {
+        /** The encoder has appended bytes to its buffer. */
+        void handleBytes() throws IOException;
+
+        /** {@code rowCount} includes the earlier segments. */
+        default void handleSegmentEnd(long rowCount) {}
+
+        /** Reading failed after the first segment. */
+        default void handleReadFailure(String message) throws IOException {}
+    }
+
+    private final ExecutorService encoderPool;
+    private final int maxTaskCount;
+    private final BufferBudget memory;
+    private final Duration stallTimeout;
+
+    SegmentPipeline(int threadCount, BufferBudget memory, Duration stallTimeout) {
+        this.stallTimeout = stallTimeout;
+        this.memory = memory;
+        maxTaskCount = Math.clamp(threadCount + 1, EncodingPlan.MIN_TASK_COUNT, MAX_TASK_COUNT);
+        encoderPool = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
+    }
+
+    /** Blocks until the plan's memory is free. */
+    Run reserveRun(EncodingPlan plan) {
+        plan.checkMemory(memory.getTotalBytes());
+        return new Run(plan);
+    }
+
+    /** The memory of one download, for one thread. */
+    final class Run implements AutoCloseable {
+        private final EncodingPlan plan;
+        private final BufferBudget.Reservation reservation;
+
+        /** A stack, so that no more buffers are allocated than are in use at once. */
+        private final Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
+
+        private int taskCount = EncodingPlan.MIN_TASK_COUNT;
+
+        private Run(EncodingPlan plan) {
+            this.plan = plan;
+            reservation = memory.reserveBytes(plan.getRequiredBytes());
+            while (plan.taskBytes() > 0 && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
+                taskCount++;
+            }
+        }
+
+        void encodeRows(QueryResult result, long firstRow, long rowCount, ResultEncoder encoder, Listener listener)
+                throws IOException {
+            try (BatchSource source = result.openRows(firstRow, rowCount);
+                    BackgroundWriter writer = new BackgroundWriter(memory, stallTimeout)) {
+                SegmentReader reader = new SegmentReader(source, rowCount, plan.segmentBytes());
+                for (boolean last = false; !last; ) {
+                    last = startSegment(reader, result.getColumns().size(), encoder, writer, listener);
+                }
+                writer.waitForWrites(0);
+            }
+        }
+
+        /** Returns true for the last segment. */
+        private boolean startSegment(
+                SegmentReader reader,
+                int columnCount,
+                ResultEncoder encoder,
+                BackgroundWriter writer,
+                Listener listener)
+                throws IOException {
+            boolean first = reader.getRowCount() == 0;
+            Segment segment;
+            try {
+                segment = reader.readSegment();
+            } catch (RuntimeException failure) {
+                if (!first) {
+                    writer.startWrite(() -> listener.handleReadFailure(
+                            SkyshardException.classify(failure).getMessage()));
+                }
+                throw failure;
+            }
+            long rowCount = reader.getRowCount();
+            for (int taskIndex = 0; taskIndex < plan.tasksPerSegment(); taskIndex++) {
+                int firstColumn = columnCount * taskIndex / plan.tasksPerSegment();
+                int endColumn = columnCount * (taskIndex + 1) / plan.tasksPerSegment();
+                writer.waitForWrites(taskCount - 1);
+                SegmentEncoder segmentEncoder =
+                        Objects.requireNonNullElseGet(idleEncoders.poll(), encoder::createSegmentEncoder);
+                Future<?> encoding = encoderPool.submit(() -> {
+                    segmentEncoder.encodeRows(segment.batches(), firstColumn, endColumn);
+                    return null;
+                });
+                writer.startWrite(() -> {
+                    waitForTask(encoding);
+                    segmentEncoder.appendRows();
+                    idleEncoders.push(segmentEncoder);
+                    listener.handleBytes();
+                    if (endColumn == columnCount) {
+                        listener.handleSegmentEnd(rowCount);
+                    }
+                });
+            }
+            return segment.last();
+        }
+
+        @Override
+        public void close() {
+            reservation.close();
+        }
+    }
+
+    private static void waitForTask(Future<?> task) {
+        try {
+            Uninterruptibles.getUninterruptibly(task);
+        } catch (ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        encoderPool.shutdown();
+    }
+}

@@ -1,0 +1,119 @@
+package org.skyshard.tap.protocol;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.tap.format.ResultStreamer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The layouts of result files. A layout comes from a complete download, or from a measurement: a pass that encodes the
+ * file and discards the bytes. Layouts are cached, and those of large files are stored with their jobs. Thread-safe.
+ */
+final class ResultLayouts {
+    private static final Logger LOG = LoggerFactory.getLogger(ResultLayouts.class);
+    private static final int SEEK_POINT_HEAP_BYTES = 64;
+    private static final int ENTRY_HEAP_BYTES = 4096;
+
+    private final ResultStreamer streamer;
+    private final JobService jobService;
+    private final long minStoredFileBytes;
+    private final Semaphore backgroundPermit = new Semaphore(1);
+    private final AsyncCache<String, ResultLayout> layoutsByKey = Caffeine.newBuilder()
+            .executor(Thread::startVirtualThread)
+            .expireAfterAccess(Duration.ofHours(1))
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 12)
+            .<String, ResultLayout>weigher((_, layout) -> ENTRY_HEAP_BYTES
+                    + layout.getSerializedSize()
+                    + SEEK_POINT_HEAP_BYTES * (layout.getSeekPointsCount() + layout.getColumnsCount()))
+            .buildAsync();
+
+    /** The layout of a file shorter than {@code minStoredFileBytes} is only cached. */
+    ResultLayouts(ResultStreamer streamer, JobService jobService, long minStoredFileBytes) {
+        this.streamer = streamer;
+        this.jobService = jobService;
+        this.minStoredFileBytes = minStoredFileBytes;
+    }
+
+    /** Does not block. */
+    @Nullable
+    ResultLayout findCachedLayout(ResultFile file) {
+        CompletableFuture<ResultLayout> layout = layoutsByKey.getIfPresent(file.getKey());
+        return layout != null && layout.state() == Future.State.SUCCESS ? layout.resultNow() : null;
+    }
+
+    /** Concurrent callers share one measurement, which continues if they are interrupted. */
+    ResultLayout getLayout(ResultFile file) {
+        try {
+            return startLoad(file).get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    /** Starts to obtain the layout. Returns false, and does nothing, while it is obtaining another. */
+    boolean tryPrefetchLayout(ResultFile file) {
+        boolean acquired = backgroundPermit.tryAcquire();
+        if (acquired) {
+            var _ = startLoad(file).whenComplete((_, _) -> backgroundPermit.release());
+        }
+        return acquired;
+    }
+
+    /** Receives the layout of a complete download. Does not block. */
+    void addLayout(ResultFile file, ResultLayout layout) {
+        if (ResultStreamer.getLength(layout) >= minStoredFileBytes) {
+            var _ = layoutsByKey.get(
+                    file.getKey(), _ -> readStoredLayout(file).orElseGet(() -> storeLayout(file, layout)));
+        }
+    }
+
+    private CompletableFuture<ResultLayout> startLoad(ResultFile file) {
+        return layoutsByKey.get(
+                file.getKey(), _ -> readStoredLayout(file).orElseGet(() -> storeLayout(file, measureLayout(file))));
+    }
+
+    private Optional<ResultLayout> readStoredLayout(ResultFile file) {
+        return jobService.readAttachment(file.jobId(), file.getKey()).map(bytes -> {
+            try {
+                return ResultLayout.parseFrom(bytes);
+            } catch (InvalidProtocolBufferException e) {
+                throw new SkyshardException(ErrorCode.CORRUPT_DATA, "layout " + file.getKey() + " is malformed", e);
+            }
+        });
+    }
+
+    private ResultLayout measureLayout(ResultFile file) {
+        try (QueryResult result = file.openResult()) {
+            return streamer.streamResult(result, file.format(), (_, _) -> {});
+        } catch (IOException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    /** A job's record has room for one layout in each format, but not for those of thousands of parts. */
+    private ResultLayout storeLayout(ResultFile file, ResultLayout layout) {
+        if (file.part().equals(ResultPart.WHOLE_RESULT) && ResultStreamer.getLength(layout) >= minStoredFileBytes) {
+            try {
+                jobService.writeAttachment(file.jobId(), file.getKey(), layout.toByteArray());
+            } catch (SkyshardException e) {
+                LOG.debug("cannot store layout {}: {}", file.getKey(), e.getMessage());
+            }
+        }
+        return layout;
+    }
+}

@@ -1,0 +1,149 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.ResultPartList;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.Router;
+import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.monitoring.QueryEvent;
+
+/** Serves a job's result: as TAP's single file, and as an extension in parts. A request's format overrides the job's. */
+public final class ResultRoutes implements Routes {
+    private static final String RESULTS_PATTERN = "/tap/async/{id}/results";
+
+    private final TapBackend backend;
+    private final ProtocolContext context;
+    private final JobAccess jobs;
+
+    public ResultRoutes(TapBackend backend, ProtocolContext context) {
+        this.backend = backend;
+        this.context = context;
+        jobs = new JobAccess(backend.getJobService());
+    }
+
+    @Override
+    public void addRoutes(Router router) {
+        router.addRoute(
+                "GET",
+                RESULTS_PATTERN + "/result",
+                Access.USER,
+                call -> context.recorder()
+                        .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
+        router.addRoute("GET", RESULTS_PATTERN + "/parts", Access.USER, this::sendPartList);
+        router.addRoute(
+                "GET",
+                RESULTS_PATTERN + "/parts/{name}",
+                Access.USER,
+                call -> context.recorder().recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendPart(call, event)));
+    }
+
+    private void sendResult(HttpCall call, QueryEvent event) throws IOException {
+        event.setJobId(call.getPathParameter("id"));
+        JobStatus job = getCompletedJob(call);
+        ResultFormat format = selectFormat(
+                call, QueryParameters.parseParameters(job.parameters()).format());
+        sendFile(call, event, job.id(), createFile(job, ResultPart.WHOLE_RESULT, format));
+    }
+
+    private void sendPart(HttpCall call, QueryEvent event) throws IOException {
+        event.setJobId(call.getPathParameter("id"));
+        JobStatus job = getCompletedJob(call);
+        String name = call.getPathParameter("name");
+        int dotIndex = name.indexOf('.');
+        Supplier<SkyshardException> notFound = () -> new SkyshardException(
+                ErrorCode.NOT_FOUND, "job " + job.id() + " has no part '" + name + "': results/parts lists the names");
+        ResultPart part =
+                ResultPart.parseName(name.substring(0, Math.max(0, dotIndex))).orElseThrow(notFound);
+        ResultFormat format = selectFormat(
+                call, ResultFormat.findByExtension(name.substring(dotIndex + 1)).orElseThrow(notFound));
+        sendFile(call, event, part.formatName(), createFile(job, part, format));
+    }
+
+    private void sendFile(HttpCall call, QueryEvent event, String baseName, ResultFile file) throws IOException {
+        call.setHeader(
+                "Content-Disposition",
+                "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
+        try (QueryResult result = file.openResult()) {
+            event.setResult(result, context.resultSender().sendFile(call, file, result));
+        }
+    }
+
+    private void sendPartList(HttpCall call) throws IOException {
+        JobStatus job = getCompletedJob(call);
+        ResultFormat format = selectFormat(call, ResultFormat.PARQUET);
+        String query = ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
+                ? ""
+                : "?RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8);
+        List<String> baseUrls = listBaseUrls(call);
+        int partCount = ResultPart.chooseCount(job.byteCount(), job.rowCount());
+        List<ResultPartList.Part> parts = new ArrayList<>();
+        for (int index = 0; index < partCount; index++) {
+            ResultPart part = new ResultPart(index + 1, partCount);
+            String name = part.formatName() + "." + format.getFileExtension();
+            String url = baseUrls.get(index % baseUrls.size()) + UwsDocuments.getJobPath(job) + "/results/parts/" + name
+                    + query;
+            parts.add(new ResultPartList.Part(name, url, part.getRowCount(job.rowCount())));
+        }
+        try (QueryResult result = openResult(job)) {
+            call.sendJson(new ResultPartList(result.getRelease(), result.getRowCount(), result.isOverflow(), parts));
+        }
+    }
+
+    /** A client that did not use a coordinator's own URL is behind a proxy or a tunnel, and may reach no other. */
+    private List<String> listBaseUrls(HttpCall call) {
+        List<String> urls = new ArrayList<>(backend.listNodes().stream()
+                .map(NodeInfo::url)
+                .filter(url -> !url.isEmpty())
+                .toList());
+        int ownIndex = urls.indexOf(call.getBaseUrl());
+        if (ownIndex < 0) {
+            return List.of(call.getBaseUrl());
+        }
+        Collections.rotate(urls, -ownIndex);
+        return urls;
+    }
+
+    private ResultFile createFile(JobStatus job, ResultPart part, ResultFormat format) {
+        return new ResultFile(job.id(), part, format, () -> openResult(job));
+    }
+
+    private QueryResult openResult(JobStatus job) {
+        return ZeroLimitResult.applyLimit(
+                backend.getQueryService()
+                        .openResultOnPeer(job.id())
+                        .orElseGet(() -> backend.getJobService().openResult(job.id())),
+                QueryParameters.parseParameters(job.parameters()).rowLimit());
+    }
+
+    private static ResultFormat selectFormat(HttpCall call, ResultFormat defaultFormat) {
+        String name = QueryParameters.selectParameters(call.getParameters()).get("RESPONSEFORMAT");
+        return name == null ? defaultFormat : ResultFormat.parseName(name);
+    }
+
+    private JobStatus getCompletedJob(HttpCall call) {
+        JobStatus recent = jobs.getRecentOwnJob(call);
+        JobStatus job = recent.phase() == JobPhase.COMPLETED ? recent : jobs.getOwnJob(call);
+        if (job.phase() != JobPhase.COMPLETED) {
+            throw new SkyshardException(
+                    ErrorCode.NOT_FOUND,
+                    "job " + job.id() + " is " + job.phase() + " and has no result"
+                            + (job.error() == null ? "" : ": " + job.error().getMessage()));
+        }
+        return job;
+    }
+}

@@ -1,0 +1,145 @@
+package org.skyshard.tap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.client.ResultPartList;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.tap.http.Json;
+
+/** Byte ranges and parts of a job's result. */
+class ResultDownloadTest extends ServerFixture {
+    private static final String RESULTS = "/tap/async/job1/results";
+    private static final int ROW_COUNT = 300_000;
+    private static final FakeResult ROWS = SampleResults.createRandom(ROW_COUNT, 5);
+
+    private final AtomicLong openedRowCount = new AtomicLong();
+    private volatile FakeResult storedRows = ROWS;
+
+    @BeforeEach
+    void submitJob() throws IOException {
+        startServer(null);
+        backend.results.put(
+                "large",
+                new StreamedResult(
+                        "dr1",
+                        ROWS.columns(),
+                        ROW_COUNT,
+                        false,
+                        (firstRow, rowCount) -> {
+                            openedRowCount.addAndGet(rowCount);
+                            return storedRows.openRows(firstRow, rowCount);
+                        },
+                        () -> {}));
+        client.submitJob(new TapQuery("large", "csv"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"votable", "votable/td", "csv", "fits", "parquet"})
+    void encodesOnlyTheRowsOfARange(String format) throws Exception {
+        String path = RESULTS + "/result?FORMAT=" + format;
+        byte[] expected = fetchBytes(path).body();
+        assertThat(fetchBytes(path, "Range", "bytes=-1").body()).containsExactly(expected[expected.length - 1]);
+        Random random = new Random(1);
+        for (int trial = 0; trial < 20; trial++) {
+            int length = random.nextInt(1, 1 << random.nextInt(1, 21));
+            int offset =
+                    trial == 0 ? 0 : trial == 1 ? expected.length - length : random.nextInt(expected.length - length);
+            openedRowCount.set(0);
+            byte[] actual = fetchBytes(path, "Range", "bytes=" + offset + "-" + (offset + length - 1))
+                    .body();
+            assertThat(Arrays.mismatch(actual, Arrays.copyOfRange(expected, offset, offset + length)))
+                    .isEqualTo(-1);
+            assertThat(openedRowCount.get()).isLessThan(ROW_COUNT / 2);
+        }
+        HttpResponse<byte[]> repeated = fetchBytes(path);
+        assertThat(repeated.headers().firstValueAsLong("Content-Length")).hasValue(expected.length);
+        assertThat(Arrays.mismatch(repeated.body(), expected)).isEqualTo(-1);
+    }
+
+    /** If this fails, an encoder's bytes have changed: increase ResultFile.ENCODING_VERSION, and then update both values. */
+    @Test
+    void changesItsBytesOnlyWithTheEntityTag() throws Exception {
+        CRC32C checksum = new CRC32C();
+        for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
+            HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
+            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-3\"");
+            checksum.update(response.body());
+        }
+        assertThat(checksum.getValue()).isEqualTo(1015710561L);
+    }
+
+    @Test
+    void breaksARangeWhoseRowsDifferFromTheLayout() throws Exception {
+        String path = RESULTS + "/result?FORMAT=fits";
+        assertThat(fetchBytes(path, "Range", "bytes=0-0").statusCode()).isEqualTo(206);
+        List<Batch> batches = new ArrayList<>(ROWS.batches());
+        Collections.swap(batches, batches.size() - 1, batches.size() - 2);
+        storedRows = new FakeResult(ROWS.columns(), batches);
+        assertThatThrownBy(() -> fetchBytes(path, "Range", "bytes=1000-")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void leavesNoErrorMarkerInADownloadThatIsResumed() throws Exception {
+        String path = RESULTS + "/result?FORMAT=votable";
+        byte[] expected = fetchBytes(path).body();
+        storedRows = new FakeResult(ROWS.columns(), ROWS.batches().subList(0, 100), false, true);
+        ByteArrayOutputStream received = new ByteArrayOutputStream();
+        try (InputStream body = client.openStream(path)) {
+            assertThatThrownBy(() -> body.transferTo(received)).isInstanceOf(IOException.class);
+        }
+        storedRows = ROWS;
+        assertThat(received.size()).isPositive();
+        received.write(
+                fetchBytes(path, "Range", "bytes=" + received.size() + "-").body());
+        assertThat(Arrays.mismatch(received.toByteArray(), expected)).isEqualTo(-1);
+    }
+
+    @Test
+    void listsPartsThatHoldEachRowOnceAndInOrder() throws Exception {
+        ResultPartList list = Json.MAPPER.readValue(client.getPartListJson("job1", "csv"), ResultPartList.class);
+        assertThat(list.rowCount()).isEqualTo(ROW_COUNT);
+        assertThat(list.parts()).hasSize(16);
+        List<List<String>> rows = new ArrayList<>();
+        for (ResultPartList.Part part : list.parts()) {
+            assertThat(part.url()).isEqualTo(server.getUrl() + RESULTS + "/parts/" + part.name());
+            List<List<String>> partRows = client.openResultPart("job1", part.name(), "csv", Duration.ZERO)
+                    .readCsvRows();
+            assertThat(partRows).hasSize((int) part.rowCount());
+            rows.addAll(partRows);
+        }
+        assertThat(rows.equals(client.openResult("job1").readCsvRows())).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "part-00000-of-00002.csv",
+                "part-00003-of-00002.csv",
+                "part-00001-of-00002.pdf",
+                "part-00001-of-00002"
+            })
+    void refusesAnInvalidPartName(String name) throws Exception {
+        HttpResponse<String> response = sendGet(RESULTS + "/parts/" + name);
+        assertThat(response.statusCode()).isEqualTo(404);
+        assertThat(response.body()).contains(name);
+    }
+}

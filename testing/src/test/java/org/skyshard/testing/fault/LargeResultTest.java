@@ -1,0 +1,184 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.testing.ProcessCluster;
+
+/** Results of several blocks and parts on real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class LargeResultTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    /** About 48 MB, of a quota of 80 MB. */
+    private static final String EXTRACTION =
+            "SELECT d.detection_id, d.mjd, v.visit_id + 0 AS visit_id FROM detection AS d, (SELECT TOP 80 visit_id FROM visit ORDER BY visit_id) AS v";
+
+    private ProcessCluster cluster;
+    private TapClient client;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        Path configuration = Files.writeString(directory.resolve("http.yaml"), "quota: {max_stored_bytes: 80000000}");
+        cluster = ProcessCluster.startCluster(
+                directory.resolve("cluster"),
+                1,
+                2,
+                2,
+                Map.of(
+                        "http.configuration",
+                        configuration.toString(),
+                        "job.sweep_interval",
+                        "1s",
+                        "job.verification_interval",
+                        "1s",
+                        "job.scrub_bytes_per_second",
+                        "100m"));
+        client = new TapClient(cluster.getUrl(0));
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.generateRelease(GenerateRequest.createDefault("dr1", 500, new LoadOptions(2, null, null)), _ -> {});
+        releases.publishRelease("dr1");
+    }
+
+    @AfterEach
+    void deleteJobs() {
+        client.listJobs(100).forEach(job -> client.deleteJob(job.id()));
+    }
+
+    @AfterAll
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    private String runExtraction() {
+        return client.waitForJob(client.submitJob(new TapQuery(EXTRACTION, "csv")))
+                .checkCompleted()
+                .id();
+    }
+
+    private List<Path> listReplicas(String workerId, String jobId) {
+        return NodeDisks.listFiles(cluster.getNode(workerId)
+                .getDataDirectory()
+                .resolve("files/jobs")
+                .resolve(jobId));
+    }
+
+    @Test
+    void downloadsAllPartsWhileACoordinatorIsDown(@TempDir Path directory) throws IOException {
+        String jobId = runExtraction();
+        assertThat(client.getPartListJson(jobId, "csv")).contains(cluster.getUrl(0), cluster.getUrl(1));
+        Path outputDirectory = directory.resolve("result");
+        cluster.killNodes("coordinator-1");
+        try {
+            ProcessCluster.runCommand(
+                            "job",
+                            "result",
+                            jobId,
+                            "--url",
+                            cluster.getUrl(0),
+                            "-f",
+                            "csv",
+                            "-d",
+                            outputDirectory.toString())
+                    .getSuccessfulOutput();
+        } finally {
+            cluster.restartNodes("coordinator-1");
+        }
+
+        assertThat(MoreFiles.listFiles(directory)).containsExactly(outputDirectory);
+        List<Path> parts =
+                MoreFiles.listFiles(outputDirectory).stream().sorted().toList();
+        assertThat(parts).hasSizeGreaterThan(1);
+        try (BufferedReader expected = new BufferedReader(
+                new InputStreamReader(client.openResult(jobId).body(), StandardCharsets.UTF_8))) {
+            String header = expected.readLine();
+            for (Path part : parts) {
+                try (BufferedReader actual = Files.newBufferedReader(part)) {
+                    assertThat(actual.readLine()).isEqualTo(header);
+                    for (String line; (line = actual.readLine()) != null; ) {
+                        assertThat(line).isEqualTo(expected.readLine());
+                    }
+                }
+            }
+            assertThat(expected.readLine()).isNull();
+        }
+    }
+
+    @Test
+    void createsNoOutputDirectoryUntilEveryPartIsReadable(@TempDir Path directory) throws IOException {
+        String jobId = runExtraction();
+        Path fileName = listReplicas("worker-0", jobId).getFirst().getFileName();
+        List<Path> replicas = Stream.of("worker-0", "worker-1")
+                .flatMap(workerId -> listReplicas(workerId, jobId).stream())
+                .filter(file -> file.endsWith(fileName))
+                .toList();
+        byte[] contents = Files.readAllBytes(replicas.getFirst());
+        for (Path replica : replicas) {
+            Files.delete(replica);
+        }
+        Path outputDirectory = directory.resolve("result");
+        String[] command = {"job", "result", jobId, "--url", cluster.getUrl(0), "-d", outputDirectory.toString()};
+
+        ProcessCluster.CommandResult failed = ProcessCluster.runCommand(command);
+        assertThat(failed.exitStatus()).isNotZero();
+        assertThat(failed.errorOutput()).contains("incomplete");
+        assertThat(outputDirectory).doesNotExist();
+
+        Files.write(replicas.getFirst(), contents);
+        ProcessCluster.runCommand(command).getSuccessfulOutput();
+        List<Path> parts = MoreFiles.listFiles(outputDirectory);
+        assertThat(parts)
+                .isNotEmpty()
+                .allMatch(part -> part.toString().endsWith("-of-0000" + parts.size() + ".parquet"));
+    }
+
+    @Test
+    void scrubsAReplicaThatNoClientReads() throws IOException {
+        Path replica = listReplicas("worker-1", runExtraction()).getFirst();
+        byte[] expected = Files.readAllBytes(replica);
+        byte[] damaged = expected.clone();
+        damaged[damaged.length - 1] ^= 1;
+        Files.write(replica, damaged, StandardOpenOption.WRITE);
+
+        await().atMost(TIMEOUT).until(() -> Arrays.equals(Files.readAllBytes(replica), expected));
+    }
+
+    @Test
+    void failsJobsBeyondTheByteQuotaAndDeletesTheirOutput() {
+        String storedId = runExtraction();
+        assertThatThrownBy(this::runExtraction).hasMessageContaining("max_stored_bytes=80000000");
+        client.deleteJob(storedId);
+
+        String jobId = client.submitJob(new TapQuery(EXTRACTION.replace("TOP 80", "TOP 400"), "csv"));
+        assertThat(client.waitForJob(jobId).error()).hasMessageContaining("and 0 in others");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listReplicas("worker-0", jobId)).isEmpty());
+        assertThat(listReplicas("worker-0", runExtraction())).isNotEmpty();
+    }
+}
