@@ -29,6 +29,15 @@ record JobLease(JobStore store, QueryKey key) {
         });
     }
 
+    /** Corrects the count of a takeover from this owner, which was only paused or partitioned. */
+    void withdrawCrash() {
+        store.updateRecord(key.getId(), record -> {
+            if (record.getEpoch() > key.getEpoch() && record.getCrashCount() > 0) {
+                record.setCrashCount(record.getCrashCount() - 1);
+            }
+        });
+    }
+
     private boolean isValid(JobRecord record) {
         return JobStore.isActive(record) && record.getEpoch() == key.getEpoch();
     }

@@ -98,6 +98,9 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
 
     @Override
     public void handleSuspended(ExecutionSnapshot snapshot) {
+        if (snapshot.getStagesCount() == 0) {
+            tracker.recordProgress(ExecutionProgress.NONE);
+        }
         checkpointer.setSuspendedState(new Checkpointer.SavedState(query.plan(), snapshot));
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class JobRun implements Runnable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAXIMUM_RETRY_DURATION = Duration.ofMinutes(5);
     private static final int MAXIMUM_CRASH_COUNT = 8;
+    private static final int MAXIMUM_HEAP_ERROR_COUNT = 3;
 
     /** How long a new owner waits for a worker that holds the checkpoint. */
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
@@ -90,6 +92,7 @@ final class JobRun implements Runnable {
 
     private void runAttempts() throws InterruptedException {
         long retryDeadlineNanos = 0;
+        int heapErrorCount = 0;
         for (int attempt = 0; ; attempt++) {
             long acceptedCount = tracker.getProgress().acceptedUnitCount();
             SkyshardException failure;
@@ -104,6 +107,13 @@ final class JobRun implements Runnable {
                     || Thread.currentThread().isInterrupted()
                     || !creation.handle((_, cause) -> cause == null).join()) {
                 throw new JobLease.LostException(lease.key());
+            }
+            if (Throwables.getRootCause(failure) instanceof OutOfMemoryError
+                    && ++heapErrorCount == MAXIMUM_HEAP_ERROR_COUNT) {
+                failure = new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "job " + lease.key().getId() + " exhausted the heap of its coordinator in " + heapErrorCount
+                                + " attempts");
             }
             if (attempt == 0
                     || tracker.getProgress().acceptedUnitCount() > acceptedCount
@@ -196,9 +206,9 @@ final class JobRun implements Runnable {
             JobRecord record = context.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
                 context.leases().release(lease.key());
-                if (record.hasCheckpoint()) {
-                    context.files().deleteFile(record.getCheckpoint());
-                }
+                checkpointer.deleteFiles(record);
+            } else {
+                lease.withdrawCrash();
             }
         } catch (SkyshardException e) {
             LOG.debug(

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
@@ -45,6 +46,8 @@ public final class QueryRunner {
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
     private final InlineBudget inlineBudget;
+    private final ExhaustedScans exhaustedScans = new ExhaustedScans();
+    private final AtomicLong scanSequence = new AtomicLong();
     private final IdLocator bulkLocator;
     private final HedgeDelay.ByCost hedgeDelays;
     /** Virtual threads are not preempted, so scans may occupy only some of their carriers. */
@@ -183,19 +186,41 @@ public final class QueryRunner {
 
         private QueryOutput executeScan() throws InterruptedException {
             scanCount.increment();
-            for (int requeueCount = 0; ; requeueCount++) {
+            long sequence = scanSequence.incrementAndGet();
+            try {
+                return runAttempts(sequence);
+            } finally {
+                exhaustedScans.removeScan(sequence);
+            }
+        }
+
+        private QueryOutput runAttempts(long sequence) throws InterruptedException {
+            for (int requeueCount = 0; ; ) {
+                ExhaustedScans.Action action;
                 try (AdmissionQueue.Ticket ticket = admission.enqueue(query.user())) {
                     observer.handleQueued(ticket);
                     ticket.awaitAdmission();
                     return driveExecution(false);
                 } catch (SkyshardException e) {
-                    if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED
-                            || !query.retries().tryRestart()) {
+                    if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
+                        throw e;
+                    }
+                    action = exhaustedScans.reportExhaustion(sequence);
+                    if (action == ExhaustedScans.Action.RETRY_ALONE
+                            && !query.retries().tryRestart()) {
                         throw e;
                     }
                 }
                 runtime.getCounters().getCounter("requeued_scans").increment();
+                if (action == ExhaustedScans.Action.SUSPEND) {
+                    runtime.getCounters().getCounter("suspended_scans").increment();
+                    snapshot = ExecutionSnapshot.getDefaultInstance();
+                    observer.handleSuspended(snapshot);
+                    leases.release(key);
+                    exhaustedScans.awaitResumption(sequence);
+                }
                 Thread.sleep(Duration.ofSeconds(1L << requeueCount));
+                requeueCount = action == ExhaustedScans.Action.RETRY_ALONE ? requeueCount + 1 : 0;
             }
         }
 

@@ -58,7 +58,7 @@ public final class FaultCommand {
             throws Exception {
         try (ProcessCluster cluster = ProcessCluster.startCluster(
                 directory.resolve("cluster"), METADATA_COUNT, COORDINATOR_COUNT, WORKER_COUNT, clusterSettings)) {
-            FaultInjector injector = new FaultInjector(cluster, sandbox, settings.seed);
+            FaultInjector injector = new FaultInjector(cluster, sandbox, settings.seed, settings.gapSeconds);
             List<String> urls = IntStream.range(0, COORDINATOR_COUNT)
                     .mapToObj(cluster::getUrl)
                     .toList();

@@ -32,9 +32,11 @@ final class FaultInjector {
     private final ProcessCluster cluster;
     private final Sandbox sandbox;
     private final Random random;
+    private final int gapSeconds;
 
     /** {@code sandbox} may be null if no step is a clock jump or a partition. */
-    FaultInjector(ProcessCluster cluster, Sandbox sandbox, long seed) {
+    FaultInjector(ProcessCluster cluster, Sandbox sandbox, long seed, int gapSeconds) {
+        this.gapSeconds = gapSeconds;
         this.cluster = cluster;
         this.sandbox = sandbox;
         this.random = new Random(seed);
@@ -82,7 +84,7 @@ final class FaultInjector {
             if (clock.getMicros() > timeLimit.toNanos() / 1000) {
                 break;
             }
-            Concurrency.sleepFor(Duration.ofMillis(random.nextInt(500, 4000)));
+            Concurrency.sleepFor(Duration.ofMillis(random.nextInt(500, 1000 * gapSeconds)));
             boolean damagesReplicas = step.nodeIds().stream().anyMatch(nodeId -> nodeId.startsWith("worker"))
                     && Set.of(
                                     Fault.Kind.EMPTY_DISK,

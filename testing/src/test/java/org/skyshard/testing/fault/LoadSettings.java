@@ -30,6 +30,9 @@ final class LoadSettings {
     @Option(names = "--timeout-factor", description = "Multiplies the clients' timeouts, for scans that take minutes.")
     int timeoutFactor = 1;
 
+    @Option(names = "--gap-seconds", description = "The longest time between two faults.")
+    int gapSeconds = 4;
+
     LoadOptions createLoadOptions() {
         return new LoadOptions(3, chunkBytes, null);
     }

@@ -56,7 +56,11 @@ final class NodeDisks {
         for (Path file : listFiles(source)) {
             Path copy = destination.resolve(source.relativize(file));
             Files.createDirectories(copy.getParent());
-            Files.copy(file, copy);
+            try {
+                Files.copy(file, copy);
+            } catch (NoSuchFileException _) {
+                // SIGSTOP is asynchronous, so the node can still have deleted it.
+            }
         }
     }
 
