@@ -65,15 +65,18 @@ public final class DictionaryKernel implements Kernel {
     /** Returns null if there are too many combinations for the rows. */
     private @Nullable ColumnVector loadResults(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
         double count = 1;
+        boolean isRepeated = true;
         for (int column = 0; column < columnIndexes.length; column++) {
             BytesDictionary dictionary = getColumn(arguments, column).dictionary();
             count *= dictionary.size() + 1.0;
             if (dictionary != dictionaries[column]) {
                 dictionaries[column] = dictionary;
                 results = null;
+                isRepeated = false;
             }
         }
-        if (results == null && count <= 2.0 * rowCount + SMALL_COMBINATION_COUNT) {
+        // Computed strings have a new dictionary in each batch, often with an entry for each row.
+        if (results == null && count <= (isRepeated ? 2.0 : 0.5) * rowCount + SMALL_COMBINATION_COUNT) {
             combinationCount = (int) count;
             results = applyToCombinations(arguments, output);
         }

@@ -14,7 +14,10 @@ import org.skyshard.common.vector.LongColumn;
  * entries instead of on each row.
  */
 final class IntegerTextKernel implements Kernel {
-    private static final int MAXIMUM_LENGTH = 20;
+    /** The integers below this have one word of digits. */
+    private static final long WORD_LIMIT = 100_000_000;
+
+    private static final long ZERO_CHARACTERS = 0x3030303030303030L;
 
     /** Dictionary i has the integers below 2^i. */
     private static final List<BytesDictionary> DICTIONARIES = IntStream.rangeClosed(0, 12)
@@ -51,35 +54,46 @@ final class IntegerTextKernel implements Kernel {
 
     private static BytesColumn formatRows(LongColumn column, int rowCount, VectorBuffer output) {
         TextBuilder builder = new TextBuilder(rowCount, output);
-        byte[] digits = new byte[MAXIMUM_LENGTH];
+        long lastValue = 0;
+        boolean hasValue = false;
         for (int row = 0; row < rowCount; row++) {
+            long value = column.values()[row];
             if (column.isNull(row)) {
                 builder.appendNullRow();
+            } else if (hasValue && value == lastValue) {
+                builder.repeatLastValue();
             } else {
-                builder.appendBytes(digits, writeDigits(column.values()[row], digits), MAXIMUM_LENGTH);
+                appendInteger(value, builder);
                 builder.finishRow();
+                lastValue = value;
+                hasValue = true;
             }
         }
         return builder.buildColumn();
     }
 
-    /** Writes the text to the end of {@code digits}, and returns its offset. */
-    private static int writeDigits(long value, byte[] digits) {
-        int offset = MAXIMUM_LENGTH;
-        // Negative, because the least value has no positive counterpart.
-        long rest = value < 0 ? value : -value;
-        for (; rest <= -100; rest /= 100) {
-            int pair = (int) -(rest % 100);
-            digits[--offset] = (byte) ('0' + pair % 10);
-            digits[--offset] = (byte) ('0' + pair / 10);
-        }
-        do {
-            digits[--offset] = (byte) ('0' - rest % 10);
-            rest /= 10;
-        } while (rest != 0);
+    private static void appendInteger(long value, TextBuilder builder) {
         if (value < 0) {
-            digits[--offset] = '-';
+            builder.appendWord('-', 1);
         }
-        return offset;
+        long leading = Math.abs(value / WORD_LIMIT);
+        if (leading >= WORD_LIMIT) {
+            appendDigits(leading / WORD_LIMIT, false, builder);
+        }
+        if (leading > 0) {
+            appendDigits(leading % WORD_LIMIT, leading >= WORD_LIMIT, builder);
+        }
+        appendDigits(Math.abs(value % WORD_LIMIT), leading > 0, builder);
+    }
+
+    /** Splits eight digits into halves, pairs and single digits. Each step divides all fields of the word by one multiplication. */
+    private static void appendDigits(long value, boolean keepsLeadingZeros, TextBuilder builder) {
+        long halves = value / 10_000 | value % 10_000 << 32;
+        long hundreds = halves * 10_486 >>> 20 & 0x0000007F0000007FL;
+        long pairs = hundreds | halves - 100 * hundreds << 16;
+        long tens = pairs * 103 >>> 10 & 0x000F000F000F000FL;
+        long digits = tens | pairs - 10 * tens << 8;
+        int skippedCount = keepsLeadingZeros ? 0 : Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
+        builder.appendWord((digits | ZERO_CHARACTERS) >>> skippedCount * Byte.SIZE, Long.BYTES - skippedCount);
     }
 }

@@ -38,13 +38,9 @@ public final class StringKernels {
     }
 
     static ColumnVector convertCase(ColumnVector texts, int rowCount, boolean toUpper, VectorBuffer output) {
-        int firstLetter = toUpper ? 'a' : 'A';
-        return transformRows(texts, rowCount, output, (text, _, builder) -> {
+        TextBuilder result = writeRows(texts, rowCount, output, (text, _, builder) -> {
             if (text.isAscii()) {
-                for (int offset = text.start; offset < text.end; offset++) {
-                    int value = text.data[offset];
-                    builder.appendByte((char) (value - firstLetter) < 26 ? value ^ ('a' - 'A') : value);
-                }
+                builder.appendBytes(text.data, text.start, text.end);
             } else {
                 int[] codePoints = text.toString()
                         .codePoints()
@@ -54,6 +50,8 @@ public final class StringKernels {
             }
             return true;
         });
+        result.invertLetterCase(toUpper ? 'a' : 'A');
+        return result.buildColumn();
     }
 
     private static Operation createText(Kernel kernel) {
@@ -61,6 +59,10 @@ public final class StringKernels {
     }
 
     private static ColumnVector transformRows(ColumnVector texts, int rowCount, VectorBuffer output, RowWriter writer) {
+        return writeRows(texts, rowCount, output, writer).buildColumn();
+    }
+
+    private static TextBuilder writeRows(ColumnVector texts, int rowCount, VectorBuffer output, RowWriter writer) {
         TextBuilder builder = new TextBuilder(rowCount, output);
         Utf8Text text = new Utf8Text();
         for (int row = 0; row < rowCount; row++) {
@@ -70,7 +72,7 @@ public final class StringKernels {
                 builder.appendNullRow();
             }
         }
-        return builder.buildColumn();
+        return builder;
     }
 
     private static ColumnVector concatenateTexts(ColumnVector[] arguments, int rowCount, VectorBuffer output) {

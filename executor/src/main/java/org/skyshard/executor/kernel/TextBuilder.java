@@ -1,5 +1,8 @@
 package org.skyshard.executor.kernel;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.skyshard.common.ErrorCode;
@@ -12,6 +15,8 @@ final class TextBuilder {
     /** Vectors are in no memory budget, so all threads together get a sixteenth of the heap. */
     private static final int MAXIMUM_BATCH_BYTES = Math.clamp(
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 16 << 20, 256 << 20);
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final VectorBuffer output;
     private final int[] codes;
@@ -28,18 +33,34 @@ final class TextBuilder {
     }
 
     void appendBytes(byte[] source, int start, int end) {
-        if (end - start > data.length - byteCount) {
-            growData((long) byteCount + end - start);
+        int length = end - start;
+        if (length <= Long.BYTES && start <= source.length - Long.BYTES) {
+            appendWord((long) LONGS.get(source, start), length);
+            return;
         }
-        System.arraycopy(source, start, data, byteCount, end - start);
-        byteCount += end - start;
+        if (length > data.length - byteCount) {
+            growData((long) byteCount + length);
+        }
+        System.arraycopy(source, start, data, byteCount, length);
+        byteCount += length;
     }
 
-    void appendByte(int value) {
-        if (byteCount == data.length) {
-            growData(byteCount + 1L);
+    /** Appends the {@code length} least significant bytes of the word, from the lowest on. */
+    void appendWord(long word, int length) {
+        if (Long.BYTES > data.length - byteCount) {
+            growData((long) byteCount + Long.BYTES);
         }
-        data[byteCount++] = (byte) value;
+        LONGS.set(data, byteCount, word);
+        byteCount += length;
+    }
+
+    /** Changes the case of the 26 ASCII letters from {@code firstLetter} on, in all rows so far. */
+    void invertLetterCase(int firstLetter) {
+        byte[] bytes = data;
+        for (int offset = 0, end = byteCount; offset < end; offset++) {
+            int index = bytes[offset] - firstLetter;
+            bytes[offset] ^= (byte) ((~index & index - 26) >> 31 & ('a' - 'A'));
+        }
     }
 
     void appendString(String text) {
@@ -51,6 +72,10 @@ final class TextBuilder {
     void finishRow() {
         codes[rowCount++] = entryCount++;
         offsets[entryCount] = byteCount;
+    }
+
+    void repeatLastValue() {
+        codes[rowCount++] = entryCount - 1;
     }
 
     void appendNullRow() {

@@ -47,7 +47,13 @@ class StringKernelsTest {
     @Test
     void formatsIntegersOfEveryMagnitude() {
         for (int shift = 0; shift < Long.SIZE; shift++) {
-            for (long value : new long[] {Long.MAX_VALUE >> shift, Long.MIN_VALUE >> shift, 1L << shift}) {
+            for (long value : new long[] {
+                Long.MAX_VALUE >> shift,
+                Long.MIN_VALUE >> shift,
+                1L << shift,
+                (long) Math.pow(10, shift),
+                (long) Math.pow(10, shift) - 1
+            }) {
                 assertThat(applyOperation(Casts.create(DataType.BIGINT, DataType.VARCHAR), 1, value))
                         .isEqualTo(Long.toString(value));
             }
