@@ -1,5 +1,6 @@
 package org.skyshard.worker.schedule;
 
+import org.skyshard.storage.ColumnCost;
 import com.google.common.math.Quantiles;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
  * @param agingSlowdown the multiple of its time alone at which a request's weight has doubled
  */
 public record ConvoyPolicy(double costExponent, double progressExponent, double agingSlowdown) {
-    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(0.7, 0.5, 40);
+    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(0.7, 0.5, 30);
 
     /** Aging is steep, so that it costs no sharing before it is due, and overcomes any priority soon afterwards. */
     private static final int AGING_EXPONENT = 10;
@@ -27,6 +28,8 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
     private static final double MAXIMUM_PARTIAL_SHARE = 0.22;
 
     private static final int MAXIMUM_CANDIDATE_COUNT = 12;
+    /** Scanning a cached column takes about this share of the time of reading it. */
+    private static final double CACHED_TIME_SHARE = 0.1;
     /** Planning, dispatch and delivery take about this long, however little a scan reads. */
     private static final double MINIMUM_SCAN_NANOS = 100e6;
 
@@ -41,7 +44,7 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
                 .computeInPlace(requests.stream()
                         .mapToDouble(request -> computeSlowdown(request, disk, nanos))
                         .toArray());
-        double toleratedSlowdown = Math.max(agingSlowdown, 3 * medianSlowdown);
+        double toleratedSlowdown = Math.max(agingSlowdown, 2 * medianSlowdown);
         double[] weights = requests.stream()
                 .mapToDouble(
                         request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown))
@@ -67,10 +70,13 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
         return weight / Math.pow(proposal.nanos, PRIORITY_EXPONENT);
     }
 
-    /** Returns the request's age, relative to the time that reading its columns takes. */
+    /** Returns the request's age, relative to the time that it would take alone. */
     private static double computeSlowdown(ScanRequest request, DiskModel disk, long nanos) {
-        return (nanos - request.startNanos)
-                / (MINIMUM_SCAN_NANOS + request.totalChunkCount * disk.estimateNanos(request.bytesPerChunk));
+        double chunkNanos = 0;
+        for (ColumnCost column : request.columns) {
+            chunkNanos += Math.max(CACHED_TIME_SHARE, column.getMissRate()) * disk.estimateNanos(column.getBytesPerChunk());
+        }
+        return (nanos - request.startNanos) / (MINIMUM_SCAN_NANOS + request.totalChunkCount * chunkNanos);
     }
 
     /** Returns the value of one chunk to the request. Without aging and progress, all its chunks are worth 1 together. */
@@ -87,12 +93,14 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
             }
         }
         double completeNanos = riders.sumDiskNanos();
+        // Processor time costs little while the scan threads mostly wait for the disk.
+        double processorShare = Math.min(1, convoy.estimateProcessorNanos(riders.getRiderCount()) / completeNanos);
         Proposal best = null;
         boolean diskBound;
         do {
             double diskNanos = riders.sumDiskNanos();
             double processorNanos = convoy.estimateProcessorNanos(riders.getRiderCount());
-            double nanos = Math.max(diskNanos, processorNanos);
+            double nanos = Math.max(diskNanos, processorShare * processorNanos);
             double weight = riders.sumWeights();
             double score = weight / Math.pow(nanos, costExponent);
             if (best == null || score > best.score && diskNanos <= MAXIMUM_PARTIAL_SHARE * completeNanos) {

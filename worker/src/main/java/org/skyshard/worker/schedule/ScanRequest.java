@@ -11,8 +11,6 @@ public class ScanRequest {
     final long startNanos;
     final RoaringBitmap pendingChunks = new RoaringBitmap();
     final TaskCost cost = new TaskCost();
-    /** The stored size of the columns in an average chunk. */
-    final double bytesPerChunk;
 
     ConvoyKey key;
     /** The pending chunks and those of open visits. */
@@ -26,8 +24,6 @@ public class ScanRequest {
         this.columns = columns;
         this.totalChunkCount = totalChunkCount;
         this.startNanos = startNanos;
-        bytesPerChunk =
-                columns.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum();
     }
 
     public final boolean hasPendingChunks() {
