@@ -34,6 +34,8 @@ final class Convoy {
     final List<Segment> readySegments = new ArrayList<>();
 
     int openVisitCount;
+    /** Whether the last planned reads were small, in the sense of {@link ReadOrder}. */
+    boolean smallReads = true;
     /** Processor time for each rider. The convoy with the least runs next. */
     double virtualNanos;
     /** The policy's choice, until the pending chunks or the weights change. */

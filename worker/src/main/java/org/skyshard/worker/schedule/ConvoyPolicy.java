@@ -1,10 +1,10 @@
 package org.skyshard.worker.schedule;
 
-import org.skyshard.storage.ColumnCost;
 import com.google.common.math.Quantiles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.skyshard.storage.ColumnCost;
 
 /**
  * Chooses a convoy's next chunk and its riders by the weight of the requests that the visit serves for each unit of time, as
@@ -74,15 +74,18 @@ public record ConvoyPolicy(double costExponent, double progressExponent, double 
     private static double computeSlowdown(ScanRequest request, DiskModel disk, long nanos) {
         double chunkNanos = 0;
         for (ColumnCost column : request.columns) {
-            chunkNanos += Math.max(CACHED_TIME_SHARE, column.getMissRate()) * disk.estimateNanos(column.getBytesPerChunk());
+            chunkNanos +=
+                    Math.max(CACHED_TIME_SHARE, column.getMissRate()) * disk.estimateNanos(column.getBytesPerChunk());
         }
         return (nanos - request.startNanos) / (MINIMUM_SCAN_NANOS + request.totalChunkCount * chunkNanos);
     }
 
-    /** Returns the value of one chunk to the request. Without aging and progress, all its chunks are worth 1 together. */
+    /** Returns the value of one chunk to the request. */
     private double computeWeight(ScanRequest request, double age) {
         double progress = (double) request.totalChunkCount / request.unfinishedChunkCount;
-        return (1 + Math.pow(age, AGING_EXPONENT)) * Math.pow(progress, progressExponent) / request.totalChunkCount;
+        return (1 + Math.pow(age, AGING_EXPONENT))
+                * Math.pow(progress, progressExponent)
+                / Math.pow(request.totalChunkCount, PRIORITY_EXPONENT);
     }
 
     private Proposal selectRiders(Convoy convoy, int chunk, double[] weights, DiskModel disk) {

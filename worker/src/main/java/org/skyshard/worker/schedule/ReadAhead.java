@@ -43,15 +43,14 @@ final class ReadAhead {
     /**
      * Returns true if few reads precede new ones of this priority. A longer queue would delay newly attached requests, since a
      * visit's riders are fixed when it opens. Reads that more urgent visits have yet to plan do not count: the disk would
-     * be idle until they are. Nor do their small reads, beside which {@link ReadOrder} starts large ones.
+     * be idle until they are. Nor do reads of the other size, since {@link ReadOrder} runs both together.
      *
      * @param opensVisit whether the reads would also follow the segments that open visits have not begun
      */
-    boolean needsReads(double priority, boolean opensVisit) {
+    boolean needsReads(double priority, boolean smallReads, boolean opensVisit) {
         long readCount = 0;
         for (Visit visit : visits) {
-            if (Priorities.preempts(priority, visit.priority)
-                    || visit.hasSmallReads() && Priorities.preempts(visit.priority, priority)) {
+            if (Priorities.preempts(priority, visit.priority) || visit.smallReads != smallReads) {
                 continue;
             }
             readCount += visit.queuedReadCount;

@@ -4,30 +4,41 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the visit whose read starts next. A disk limits operations and bytes separately, so urgent small reads leave
- * bandwidth unused. Large reads of any priority get that bandwidth.
+ * Chooses the visit whose read starts next. A disk limits operations and bytes separately, so small and large reads
+ * complement each other. The most urgent read earns credit for reads of the other size, whatever their priority.
  */
 final class ReadOrder {
     /** The size at which both limits are reached, at 125 MiB and 3,000 operations per second. */
     static final long BALANCED_READ_BYTES = 43 << 10;
 
-    private long unusedBytes;
+    /** Small reads may add this share to the bytes of more urgent large ones. */
+    private static final double SMALL_BYTE_SHARE = 0.4;
+
+    private double largeReadCredit;
+    private double smallReadCredit;
 
     @Nullable
     Visit selectVisit(List<Visit> visits) {
-        Visit urgent = Priorities.selectFirst(visits, visit -> visit.queuedReadCount > 0, visit -> visit.priority);
-        if (urgent == null || !urgent.hasSmallReads()) {
-            return urgent;
+        Visit small = findMostUrgent(visits, true);
+        Visit large = findMostUrgent(visits, false);
+        if (small == null || large == null) {
+            return small == null ? large : small;
         }
-        Visit large = Priorities.selectFirst(
-                visits,
-                visit -> visit.queuedReadCount > 0 && visit.bytesPerRead > BALANCED_READ_BYTES,
-                visit -> visit.priority);
-        if (large == null) {
-            return urgent;
+        if (small.priority >= large.priority) {
+            Visit selected = largeReadCredit >= Math.max(BALANCED_READ_BYTES, large.bytesPerRead) ? large : small;
+            largeReadCredit += selected.equals(small)
+                    ? BALANCED_READ_BYTES - small.bytesPerRead
+                    : -Math.max(BALANCED_READ_BYTES, large.bytesPerRead);
+            return selected;
         }
-        Visit selected = unusedBytes >= large.bytesPerRead ? large : urgent;
-        unusedBytes += BALANCED_READ_BYTES - selected.bytesPerRead;
+        double smallReadCost = Math.max(BALANCED_READ_BYTES, small.bytesPerRead / SMALL_BYTE_SHARE);
+        Visit selected = smallReadCredit >= smallReadCost ? small : large;
+        smallReadCredit += selected.equals(small) ? -smallReadCost : large.bytesPerRead;
         return selected;
+    }
+
+    private static @Nullable Visit findMostUrgent(List<Visit> visits, boolean smallReads) {
+        return Priorities.selectFirst(
+                visits, visit -> visit.queuedReadCount > 0 && visit.smallReads == smallReads, visit -> visit.priority);
     }
 }

@@ -163,9 +163,7 @@ public final class ScanSchedule {
         segment.sliceCount = sliceCount;
         visit.planning = false;
         if (!visit.aborted) {
-            visit.queuedReadCount += readCount;
-            visit.bytesPerRead = bufferBytes / Math.max(1, readCount);
-            visit.convoy.recordSegment(readCount > 0);
+            visit.recordReads(readCount, bufferBytes);
         }
         finishStep(segment);
     }
@@ -226,7 +224,10 @@ public final class ScanSchedule {
                 return null;
             }
             Visit visit = candidate.visit;
-            if (readAhead.needsReads(candidate.priority, visit == null)) {
+            if (readAhead.needsReads(
+                    candidate.priority,
+                    visit == null ? candidate.convoy.smallReads : visit.smallReads,
+                    visit == null)) {
                 if (visit == null) {
                     return beginVisit(candidate.convoy);
                 }

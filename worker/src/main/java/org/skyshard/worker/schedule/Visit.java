@@ -31,10 +31,13 @@ public final class Visit {
     /** The mean size of the reads of the last planned segment; 0 if they need no buffers. */
     long bytesPerRead;
 
+    boolean smallReads;
+
     long executionNanos;
 
     Visit(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {
         this.convoy = convoy;
+        smallReads = convoy.smallReads;
         chunk = proposal.chunk();
         riders = proposal.riders();
         this.proposal = proposal;
@@ -46,8 +49,14 @@ public final class Visit {
         return convoy.key;
     }
 
-    boolean hasSmallReads() {
-        return bytesPerRead > 0 && bytesPerRead < ReadOrder.BALANCED_READ_BYTES;
+    void recordReads(int readCount, long bufferBytes) {
+        queuedReadCount += readCount;
+        if (readCount > 0) {
+            bytesPerRead = bufferBytes / readCount;
+            smallReads = bytesPerRead > 0 && bytesPerRead < ReadOrder.BALANCED_READ_BYTES;
+            convoy.smallReads = smallReads;
+        }
+        convoy.recordSegment(readCount > 0);
     }
 
     boolean canPlanSegment() {

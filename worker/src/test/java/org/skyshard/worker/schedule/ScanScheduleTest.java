@@ -107,6 +107,25 @@ class ScanScheduleTest {
         assertThat((double) wide.elapsedNanos).isBetween(aloneNanos, 80 * aloneNanos);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 1", "1, 100"})
+    void usesTheOperationLimitAndTheBandwidthTogether(int smallChunkCount, int largeChunkCount) {
+        SimulatedWorker worker = createWorker(simulation, 100);
+        // Each scan takes one second alone.
+        worker.addRequest(
+                KEY.withTier(-1),
+                createColumns(3000 / smallChunkCount, 8e3),
+                RoaringBitmap.bitmapOfRange(0, smallChunkCount),
+                1e5);
+        worker.addRequest(
+                KEY,
+                createColumns(1, 1e9 / NANOS_PER_BYTE / largeChunkCount),
+                RoaringBitmap.bitmapOfRange(0, largeChunkCount),
+                1e5);
+        simulation.runUntilIdle();
+        assertThat((double) simulation.getNanos()).isBetween(1e9, 1.4e9);
+    }
+
     @Test
     void keepsSharingWhenAllScansHaveAged() {
         SimulatedWorker worker = createWorker(simulation, 10);
