@@ -98,7 +98,12 @@ final class ClusterBackend implements TapBackend {
                                     unit.getUnit() < release.getManifest().getChunkCount())
                             .map(unit -> new DegradedChunk(unit.getUnit(), unit.getReplicaCount()))
                             .toList();
-            return new ReplicaHealth(release.getPlacement().getReplicaCount(), degradedChunks);
+            List<String> unavailableWorkers =
+                    runtime.getReleaseCatalog().getReplicationReport().getWorkersList().stream()
+                            .filter(worker -> !worker.getLive() || worker.getUnresponsive())
+                            .map(worker -> worker.getId())
+                            .toList();
+            return new ReplicaHealth(release.getPlacement().getReplicaCount(), degradedChunks, unavailableWorkers);
         }
     }
 

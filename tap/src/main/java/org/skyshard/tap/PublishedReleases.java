@@ -16,4 +16,8 @@ public record PublishedReleases(
     public List<PublishedSchema> describeSchemas() {
         return PublishedSchema.describeReleases(releases, currentName);
     }
+
+    public List<String> listNames() {
+        return releases.stream().map(ReleaseSchema::name).toList();
+    }
 }

@@ -13,7 +13,7 @@ public interface TapBackend {
     /** A chunk with fewer live replicas than it was placed with. */
     record DegradedChunk(int chunkId, int liveReplicaCount) {}
 
-    record ReplicaHealth(int replicaCount, List<DegradedChunk> degradedChunks) {}
+    record ReplicaHealth(int replicaCount, List<DegradedChunk> degradedChunks, List<String> unavailableWorkers) {}
 
     QueryService getQueryService();
 

@@ -132,7 +132,7 @@ final class FakeBackend implements TapBackend, QueryService {
 
     @Override
     public ReplicaHealth getReplicaHealth(String release) {
-        return new ReplicaHealth(3, List.of(new DegradedChunk(3, 0), new DegradedChunk(4, 2)));
+        return new ReplicaHealth(3, List.of(new DegradedChunk(3, 0), new DegradedChunk(4, 2)), List.of("worker-2"));
     }
 
     @Override

@@ -154,8 +154,8 @@ final class FakeJobService implements JobService {
         String sql = job.parameters.get("QUERY");
         try {
             if (!sql.equals("hold")) {
-                job.result =
-                        queryService.executeQuery(new QueryRequest(job.user, sql, OptionalLong.empty(), job.uploads));
+                job.result = queryService.executeQuery(
+                        new QueryRequest(job.user, sql, OptionalLong.empty(), job.uploads, ""));
                 job.phase = JobPhase.COMPLETED;
             }
         } catch (SkyshardException e) {

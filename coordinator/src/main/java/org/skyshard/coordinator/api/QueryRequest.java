@@ -10,10 +10,17 @@ import org.skyshard.common.schema.AttachedTable;
  * @param user the authenticated user, or the name that stands for anonymous users
  * @param rowLimit the greatest number of rows to return (MAXREC)
  * @param uploads tables named {@code TAP_UPLOAD.name}
+ * @param defaultRelease the release of unqualified table names; empty for the current one
  */
 public record QueryRequest(
-        String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, RetryBudget retries) {
-    public QueryRequest(String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads) {
-        this(user, sql, rowLimit, uploads, new RetryBudget());
+        String user,
+        String sql,
+        OptionalLong rowLimit,
+        List<AttachedTable> uploads,
+        String defaultRelease,
+        RetryBudget retries) {
+    public QueryRequest(
+            String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
+        this(user, sql, rowLimit, uploads, defaultRelease, new RetryBudget());
     }
 }

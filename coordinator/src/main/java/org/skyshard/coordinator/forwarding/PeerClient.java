@@ -46,6 +46,7 @@ final class PeerClient {
         ForwardedQuery.Builder query = ForwardedQuery.newBuilder()
                 .setUser(request.user())
                 .setSql(request.sql())
+                .setDefaultRelease(request.defaultRelease())
                 .addAllUploads(Lists.transform(request.uploads(), StoredTables::encodeTable));
         request.rowLimit().ifPresent(query::setRowLimit);
         return openResult(peer, ForwardedRequest.newBuilder().setQuery(query).build());

@@ -180,6 +180,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 query.getUser(),
                 query.getSql(),
                 query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
-                query.getUploadsList().stream().map(StoredTables::decodeTable).toList());
+                query.getUploadsList().stream().map(StoredTables::decodeTable).toList(),
+                query.getDefaultRelease());
     }
 }

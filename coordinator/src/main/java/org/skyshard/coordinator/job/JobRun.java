@@ -172,7 +172,8 @@ final class JobRun implements Runnable {
                 rowLimit == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(rowLimit.strip())),
                 request.getUploadsList().stream()
                         .map(file -> StoredTables.decodeTable(context.files().readMessage(file, StoredTable.parser())))
-                        .toList());
+                        .toList(),
+                parameters.getOrDefault("RELEASE", ""));
     }
 
     /** If registered workers are unreachable from here, this coordinator may be the isolated one: another tries once. */

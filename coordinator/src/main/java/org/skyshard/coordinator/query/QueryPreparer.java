@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.base.Strings;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,7 +150,8 @@ public final class QueryPreparer {
             if (release == null) {
                 release = earlierRelease != null
                         ? runtime.getReleaseCatalog().pinReleaseByHash(earlierRelease.manifestHash())
-                        : runtime.getReleaseCatalog().pinRelease(name);
+                        : runtime.getReleaseCatalog()
+                                .pinRelease(name == null ? Strings.emptyToNull(request.defaultRelease()) : name);
             }
             return release.getManifest().getSchema();
         }

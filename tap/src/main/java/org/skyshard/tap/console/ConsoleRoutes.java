@@ -41,6 +41,8 @@ public final class ConsoleRoutes implements Routes {
             List<PublishedSchema> schemas,
             List<QueryExample> examples) {}
 
+    private record Status(User user, @Nullable String currentRelease, List<String> releases, List<String> problems) {}
+
     private record Health(long coordinatorCount, long workerCount, TapBackend.ReplicaHealth replicas) {}
 
     private final TapBackend backend;
@@ -58,6 +60,7 @@ public final class ConsoleRoutes implements Routes {
         router.addRoute("GET", "/", Access.PUBLIC, call -> sendFile(call, "index.html"));
         router.addRoute("GET", "/tap", Access.PUBLIC, call -> call.sendRedirect("/"));
         router.addRoute("GET", "/console/{file}", Access.PUBLIC, call -> sendFile(call, call.getPathParameter("file")));
+        router.addRoute("GET", "/api/status", Access.USER, this::sendStatus);
         router.addRoute("GET", "/api/catalog", Access.USER, this::sendCatalog);
         router.addRoute("GET", "/api/releases/{name}/sky-map", Access.USER, call -> {
             ReleaseSchema release = getRelease(call);
@@ -91,14 +94,25 @@ public final class ConsoleRoutes implements Routes {
                         backend.getJobService().getProgress(jobs.getOwnJob(call).id())));
     }
 
+    private void sendStatus(HttpCall call) throws IOException {
+        PublishedReleases releases = backend.getReleases();
+        call.sendJson(new Status(
+                call.getUser(), releases.currentName(), releases.listNames(), backend.findReadinessProblems()));
+    }
+
+    /** The parameter RELEASE selects the first schema and the subject of the examples. */
     private void sendCatalog(HttpCall call) throws IOException {
         PublishedReleases releases = backend.getReleases();
+        String requestedName = call.getParameters().getValue("RELEASE");
+        PublishedReleases selection = releases.findRelease(requestedName).isPresent()
+                ? new PublishedReleases(releases.releases(), requestedName)
+                : releases;
         call.sendJson(new Catalog(
                 call.getUser(),
                 releases.currentName(),
-                releases.releases().stream().map(ReleaseSchema::name).toList(),
-                releases.describeSchemas(),
-                ExampleGenerator.createExamples(backend)));
+                releases.listNames(),
+                selection.describeSchemas(),
+                ExampleGenerator.createExamples(backend, selection)));
     }
 
     private ReleaseSchema getRelease(HttpCall call) {

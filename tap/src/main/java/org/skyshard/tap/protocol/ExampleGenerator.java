@@ -43,8 +43,7 @@ public final class ExampleGenerator {
         dec = formatColumnName(table, table.decColumn());
     }
 
-    public static List<QueryExample> createExamples(TapBackend backend) {
-        PublishedReleases releases = backend.getReleases();
+    public static List<QueryExample> createExamples(TapBackend backend, PublishedReleases releases) {
         List<QueryExample> examples = new ArrayList<>();
         releases.findRelease(releases.currentName())
                 .ifPresent(release -> release.tables().stream()

@@ -14,7 +14,8 @@ import org.skyshard.tap.http.RequestParameters;
 
 /** The validated parameters of a TAP query. */
 record QueryParameters(String sql, ResultFormat format, OptionalLong rowLimit) {
-    private static final List<String> OPTION_NAMES = List.of("REQUEST", "LANG", "RESPONSEFORMAT", "MAXREC", "RUNID");
+    private static final List<String> OPTION_NAMES =
+            List.of("REQUEST", "LANG", "RESPONSEFORMAT", "MAXREC", "RUNID", "RELEASE");
     private static final Set<String> LANGUAGES = Set.of("ADQL", "ADQL-2.0", "ADQL-2.1");
     private static final int MAX_OPTION_LENGTH = 1024;
 

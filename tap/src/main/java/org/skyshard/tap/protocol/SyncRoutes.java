@@ -61,7 +61,8 @@ public final class SyncRoutes implements Routes {
                 call.getUser().name(),
                 query.sql(),
                 query.rowLimit(),
-                context.uploadReader().readUploads(call));
+                context.uploadReader().readUploads(call),
+                parameters.getOrDefault("RELEASE", ""));
         while (true) {
             QueryResult source = disconnectMonitor.runWhileConnected(
                     call,

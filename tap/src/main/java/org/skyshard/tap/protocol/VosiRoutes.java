@@ -78,7 +78,7 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
                 .addElement("title", "Skyshard query examples")
                 .closeElement("head")
                 .openElement("body", "vocab", "http://www.ivoa.net/rdf/examples#");
-        for (QueryExample example : ExampleGenerator.createExamples(backend)) {
+        for (QueryExample example : ExampleGenerator.createExamples(backend, backend.getReleases())) {
             xml.openElement("div", "id", example.id(), "resource", "#" + example.id(), "typeof", "example")
                     .addElement("h2", example.name(), "property", "name")
                     .addElement("pre", example.query(), "property", "query")

@@ -6,17 +6,19 @@
  * @typedef {{name: string, description: string, row_count: ?number, columns: Column[]}} Table
  * @typedef {{name: string, description: string, tables: Table[]}} Schema
  * @typedef {{name: string, query: string}} Example
- * @typedef {{user: {name: string, operator: boolean, anonymous: boolean}, current_release: ?string, releases: string[],
- *   schemas: Schema[], examples: Example[]}} Catalog
+ * @typedef {{name: string, operator: boolean, anonymous: boolean}} User
+ * @typedef {{user: User, current_release: ?string, releases: string[], problems: string[]}} Status
+ * @typedef {{schemas: Schema[], examples: Example[]}} Catalog
  * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
  *   estimated_completion: ?string, completed_chunks: number[]}} Progress
  * @typedef {{id: string, phase: string, query: string, release: string, creation_time: string, end_time: ?string,
  *   row_count: number, error: ?string, progress: ?Progress}} Job
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
- * @typedef {{release: string, overflow: boolean, fields: Field[], rows: string[][]}} Result
+ * @typedef {{release: string, overflow: boolean, fields: Field[], rows: (string | null)[][]}} Result
  */
 
 const AUTHORIZATION_KEY = "skyshard.authorization";
+const STATUS_TIMEOUT_MILLIS = 5000;
 
 export class RequestError extends Error {
   /** @param {number} status @param {string} message */
@@ -29,16 +31,23 @@ export class RequestError extends Error {
 /** @type {() => boolean} */
 export const hasCredentials = () => sessionStorage.getItem(AUTHORIZATION_KEY) !== null;
 
-/** Keeps credentials until the tab closes. An empty user name makes the secret a bearer token. @type {(user: string, secret: string) => void} */
-export function storeCredentials(user, secret) {
+/** @type {() => void} */
+export const clearCredentials = () => sessionStorage.removeItem(AUTHORIZATION_KEY);
+
+/**
+ * Keeps credentials until the tab closes, if the server accepts them. An empty `user` makes `secret` a bearer token.
+ * @type {(user: string, secret: string) => Promise<void>}
+ */
+export async function storeCredentials(user, secret) {
   const basic = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${secret}`)));
-  sessionStorage.setItem(AUTHORIZATION_KEY, user ? `Basic ${basic}` : `Bearer ${encodeURI(secret.trim())}`);
+  const authorization = user ? `Basic ${basic}` : `Bearer ${encodeURI(secret.trim())}`;
+  await sendRequest("api/status", {}, authorization);
+  sessionStorage.setItem(AUTHORIZATION_KEY, authorization);
 }
 
-/** @type {(path: string, options?: RequestInit) => Promise<Response>} */
-export async function sendRequest(path, options = {}) {
+/** @type {(path: string, options?: RequestInit, authorization?: ?string) => Promise<Response>} */
+export async function sendRequest(path, options = {}, authorization = sessionStorage.getItem(AUTHORIZATION_KEY)) {
   const headers = new Headers({ "X-Requested-With": "console" });
-  const authorization = sessionStorage.getItem(AUTHORIZATION_KEY);
   if (authorization) headers.set("Authorization", authorization);
   const response = await fetch(path, { ...options, headers });
   if (response.status >= 400) {
@@ -52,23 +61,11 @@ export async function sendRequest(path, options = {}) {
 /** @type {(path: string) => Promise<any>} */
 export const fetchJson = async path => (await sendRequest(path)).json();
 
+/** Like fetchJson, with a timeout, because a paused coordinator still accepts connections. @type {(path: string) => Promise<any>} */
+export const fetchStatus = async path => (await sendRequest(path, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MILLIS) })).json();
+
 /** @type {(text: string) => Document} */
 export const parseXml = text => new DOMParser().parseFromString(text, "text/xml");
-
-/** Reads a TABLEDATA VOTable. Values stay text, so 64-bit IDs keep all their digits. @type {(response: Response) => Promise<Result>} */
-export async function readResult(response) {
-  const table = parseXml(await response.text());
-  return {
-    release: response.headers.get("Skyshard-Release") ?? "",
-    overflow: response.headers.has("Skyshard-Overflow"),
-    fields: [...table.querySelectorAll("FIELD")].map(field => ({
-      name: field.getAttribute("name") ?? "",
-      unit: field.getAttribute("unit") ?? "",
-      numeric: ["short", "int", "long", "float", "double"].includes(field.getAttribute("datatype") ?? ""),
-    })),
-    rows: [...table.querySelectorAll("TR")].map(row => [...row.children].map(cell => cell.textContent ?? "")),
-  };
-}
 
 /** @type {(path: string, fileName: string) => Promise<void>} */
 export async function downloadFile(path, fileName) {

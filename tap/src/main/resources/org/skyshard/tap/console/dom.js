@@ -56,3 +56,25 @@ export function formatDuration(millis) {
   if (millis < 1000) return `${Math.max(0, Math.round(millis))} ms`;
   return millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : `${Math.round(millis / 60_000)} min`;
 }
+
+/**
+ * Returns a click handler that ignores the second click of a double click, and all clicks while `action` runs.
+ * @type {(action: () => Promise<unknown>) => (event: MouseEvent) => void}
+ */
+export function createClickHandler(action) {
+  let isRunning = false;
+  return event => {
+    if (isRunning || event.detail > 1) return;
+    isRunning = true;
+    void action().finally(() => (isRunning = false));
+  };
+}
+
+/** Like replaceChildren, but a retained child keeps its focus. @type {(parent: HTMLElement, children: HTMLElement[]) => void} */
+export function updateChildren(parent, children) {
+  const retained = new Set(/** @type {Element[]} */ (children));
+  [...parent.children].filter(child => !retained.has(child)).forEach(child => child.remove());
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+  });
+}

@@ -8,15 +8,40 @@ const KEYWORDS = `select distinct top from where and or not as join inner left r
 const TOKEN = /(--.*)|('(?:[^']|'')*'|\b\d+\.?\d*(?:e[-+]?\d+)?\b)|"[^"]*"|\b([a-z_]\w*)(\s*\()?/gi;
 const MAX_HIGHLIGHTED_LENGTH = 20_000;
 const STORAGE_KEY = "skyshard.query";
+const DRAFTS_KEY = "skyshard.drafts";
+const MAX_DRAFT_COUNT = 20;
 
 const input = getElement("sql", HTMLTextAreaElement);
 const highlight = getElement("highlight", HTMLPreElement);
+const restoreButton = getElement("restore-draft", HTMLButtonElement);
+
+/** The last example or job query that was loaded. Until it is edited, it is no draft. */
+let loadedText = "";
 
 /** @type {() => string} */
 export const getQuery = () => input.value;
 
+/** @type {() => string[]} */
+const readDrafts = () => JSON.parse(sessionStorage.getItem(DRAFTS_KEY) ?? "[]");
+
+/** @param {string[]} drafts @returns {void} */
+function storeDrafts(drafts) {
+  sessionStorage.setItem(DRAFTS_KEY, JSON.stringify(drafts.slice(0, MAX_DRAFT_COUNT)));
+  restoreButton.hidden = drafts.length === 0;
+}
+
+/** @type {() => string[]} */
+const listUnsavedDraft = () => (input.value.trim() && input.value !== loadedText ? [input.value] : []);
+
+/** Replaces the editor's text, which stays recoverable if the user wrote it. @param {string} text @returns {void} */
+export function loadQuery(text) {
+  if (text !== input.value) storeDrafts([...listUnsavedDraft(), ...readDrafts()]);
+  loadedText = text;
+  setQuery(text);
+}
+
 /** @param {string} text @returns {void} */
-export function setQuery(text) {
+function setQuery(text) {
   input.value = text;
   highlightQuery();
 }
@@ -48,6 +73,12 @@ function highlightQuery() {
   sessionStorage.setItem(STORAGE_KEY, text);
 }
 
+restoreButton.hidden = readDrafts().length === 0;
+restoreButton.onclick = () => {
+  const [draft, ...olderDrafts] = readDrafts();
+  storeDrafts([...olderDrafts, ...listUnsavedDraft()]);
+  setQuery(draft);
+};
 input.oninput = highlightQuery;
 input.onscroll = () => (highlight.scrollTop = input.scrollTop);
 setQuery(sessionStorage.getItem(STORAGE_KEY) ?? "");

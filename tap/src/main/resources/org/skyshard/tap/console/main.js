@@ -1,13 +1,15 @@
 // @ts-check
-// Signs in, loads the catalog, runs queries and keeps the job list and the map current.
-/** @import {Catalog} from "./api.js" */
-import { RequestError, fetchJson, hasCredentials, parseXml, readResult, sendRequest, storeCredentials } from "./api.js";
-import { formatDuration, getElement } from "./dom.js";
-import { getQuery, setQuery } from "./editor.js";
-import { refreshJobs, rememberJob } from "./jobs.js";
+// Runs queries, and polls the cluster's state for the other modules.
+/** @import {Status} from "./api.js" */
+import { requestSignIn, setSignInListener } from "./account.js";
+import { RequestError, fetchStatus, hasCredentials, parseXml, sendRequest } from "./api.js";
+import { getChosenRelease, refreshCatalog, setReleaseListener } from "./catalog.js";
+import { createClickHandler, formatDuration, getElement } from "./dom.js";
+import { getQuery } from "./editor.js";
+import { hasActiveJob, refreshJobs, rememberJob, setJobListener } from "./jobs.js";
 import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
-import { showSchemas } from "./schema.js";
-import { refreshHealth, showReleases } from "./sky-map.js";
+import { refreshHealth } from "./sky-map.js";
+import { readResult } from "./votable.js";
 
 const ACTIVE_POLL_MILLIS = 700;
 const IDLE_POLL_MILLIS = 5000;
@@ -15,15 +17,17 @@ const IDLE_POLL_MILLIS = 5000;
 const runButton = getElement("run", HTMLButtonElement);
 const uploadButton = getElement("upload", HTMLButtonElement);
 const uploadInput = getElement("upload-file", HTMLInputElement);
-const dialog = getElement("sign-in", HTMLDialogElement);
+const warningBox = getElement("cluster-warning", HTMLElement);
 
 /** @type {?AbortController} */
 let runningQuery = null;
 let pollTimer = 0;
+let lastPoll = Promise.resolve();
 
 /** @param {Record<string, string>} parameters @returns {URLSearchParams | FormData} */
 function createForm(parameters) {
   const fields = new URLSearchParams({ LANG: "ADQL", QUERY: getQuery(), ...parameters });
+  if (getChosenRelease()) fields.set("RELEASE", getChosenRelease());
   const file = uploadInput.files?.[0];
   if (!file) return fields;
   const form = new FormData();
@@ -41,7 +45,7 @@ async function toggleQuery() {
   runButton.textContent = "Cancel";
   clearResult("Running…");
   try {
-    const body = createForm({ RESPONSEFORMAT: "votable/td", MAXREC: String(MAX_PREVIEW_ROWS) });
+    const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS) });
     const response = await sendRequest("tap/sync", { method: "POST", body, signal });
     const duration = formatDuration(performance.now() - startMillis);
     showResult(await readResult(response), duration);
@@ -57,69 +61,60 @@ async function toggleQuery() {
 /** @returns {Promise<void>} */
 async function submitJob() {
   const response = await sendRequest("tap/async", { method: "POST", body: createForm({ PHASE: "RUN" }) });
-  rememberJob(parseXml(await response.text()).getElementsByTagName("uws:jobId")[0].textContent ?? "");
-  await pollState();
+  const id = parseXml(await response.text()).getElementsByTagName("uws:jobId")[0].textContent ?? "";
+  rememberJob(id);
+  if (!runningQuery) clearResult(`Submitted job ${id}.`);
+  requestPoll();
+}
+
+/** Polls run one at a time, so that an older response never replaces a newer one. @returns {void} */
+function requestPoll() {
+  lastPoll = lastPoll.then(pollState);
+}
+
+/** @type {(error: unknown) => string} */
+const describeFailure = error => (error instanceof RequestError ? error.message : "the coordinator does not answer");
+
+/** Returns the warnings about the cluster. @returns {Promise<string[]>} */
+async function refreshState() {
+  const status = /** @type {Status} */ (await fetchStatus("api/status"));
+  const outcomes = await Promise.allSettled([refreshCatalog(status).then(refreshHealth), refreshJobs(status.user)]);
+  return status.problems.concat(outcomes.flatMap(outcome => {
+    if (outcome.status === "fulfilled") return outcome.value ?? [];
+    return status.problems.length ? [] : [`This page is out of date: ${describeFailure(outcome.reason)}`];
+  }));
+}
+
+/** @param {string[]} warnings @returns {void} */
+function showWarnings(warnings) {
+  const text = [...new Set(warnings)].join(" · ");
+  // A screen reader announces every change of an alert.
+  if (warningBox.textContent !== text) warningBox.textContent = text;
+  warningBox.hidden = !text;
 }
 
 /** @returns {Promise<void>} */
 async function pollState() {
-  let hasActiveJob = false;
-  try {
-    if (!document.hidden) [hasActiveJob] = await Promise.all([refreshJobs(), refreshHealth()]);
-  } catch (error) {
-    getElement("cluster-summary", HTMLElement).textContent = `The status is out of date: ${error}`;
-  }
   clearTimeout(pollTimer);
-  pollTimer = window.setTimeout(pollState, hasActiveJob ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS);
-}
-
-/** @param {Catalog} catalog @returns {void} */
-function showExamples({ examples }) {
-  const menu = getElement("examples", HTMLSelectElement);
-  menu.replaceChildren(new Option("Examples", ""), ...examples.map(example => new Option(example.name, example.query)));
-  menu.onchange = () => {
-    setQuery(menu.value);
-    menu.value = "";
-  };
-  if (!getQuery()) setQuery(examples[0].query);
-}
-
-/** @param {Catalog} catalog @returns {void} */
-function showAccount({ user }) {
-  const button = getElement("account", HTMLButtonElement);
-  button.hidden = user.anonymous && user.operator;
-  button.textContent = user.anonymous ? "Sign in" : `Sign out ${user.name}`;
-  button.onclick = () => {
-    if (user.anonymous) return dialog.showModal();
-    sessionStorage.clear();
-    location.reload();
-  };
-}
-
-/** @returns {Promise<void>} */
-async function loadCatalog() {
   try {
-    const catalog = /** @type {Catalog} */ (await fetchJson("api/catalog"));
-    showAccount(catalog);
-    showSchemas(catalog.schemas);
-    showExamples(catalog);
-    await showReleases(catalog.releases, catalog.current_release);
-    await pollState();
+    if (!document.hidden || pollTimer === 0) showWarnings(await refreshState());
   } catch (error) {
-    if (!(error instanceof RequestError && error.status === 401)) return showError(error);
-    getElement("sign-in-error", HTMLElement).textContent = hasCredentials() ? error.message : "";
-    dialog.showModal();
+    if (error instanceof RequestError && error.status === 401) {
+      const hadCredentials = hasCredentials();
+      requestSignIn(hadCredentials ? error.message : "");
+      if (!hadCredentials) return;
+    } else {
+      showWarnings([`This page is out of date: ${describeFailure(error)}`]);
+    }
   }
+  pollTimer = window.setTimeout(requestPoll, hasActiveJob() ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS);
 }
 
-dialog.onclose = () => {
-  const secret = getElement("secret", HTMLInputElement);
-  if (secret.value) storeCredentials(getElement("user-name", HTMLInputElement).value.trim(), secret.value);
-  secret.value = "";
-  void loadCatalog();
-};
-runButton.onclick = toggleQuery;
-getElement("submit", HTMLButtonElement).onclick = () => submitJob().catch(showError);
+setSignInListener(requestPoll);
+setReleaseListener(requestPoll);
+setJobListener(requestPoll);
+runButton.addEventListener("click", event => event.detail > 1 || toggleQuery());
+getElement("submit", HTMLButtonElement).onclick = createClickHandler(() => submitJob().catch(showError));
 getElement("sql", HTMLTextAreaElement).onkeydown = event => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !runningQuery) void toggleQuery();
 };
@@ -130,4 +125,4 @@ uploadButton.onclick = () => {
 };
 uploadInput.onchange = () => (uploadButton.textContent = uploadInput.value ? "Detach TAP_UPLOAD.upload" : "Attach table");
 getElement("tap-url", HTMLElement).textContent = new URL("tap", location.href).href;
-void loadCatalog();
+requestPoll();

@@ -14,10 +14,10 @@ const xColumn = getElement("plot-x", HTMLSelectElement);
 const yColumn = getElement("plot-y", HTMLSelectElement);
 /** @type {Field[]} */
 let fields = [];
-/** @type {string[][]} */
+/** @type {(string | null)[][]} */
 let rows = [];
 
-/** Keeps the chosen axes if the new result has the same columns. @type {(newFields: Field[], newRows: string[][]) => void} */
+/** Keeps the chosen axes if the new result has the same columns. @type {(newFields: Field[], newRows: (string | null)[][]) => void} */
 export function setPlotData(newFields, newRows) {
   rows = newRows;
   if (newFields.length > 0 && JSON.stringify(newFields) !== JSON.stringify(fields)) {
@@ -37,7 +37,7 @@ export function setPlotData(newFields, newRows) {
 const isChecked = id => getElement(id, HTMLInputElement).checked;
 
 /** Returns NaN for NULL. @type {(column: HTMLSelectElement) => number[]} */
-const readValues = column => rows.map(row => parseFloat(row[Number(column.value)]));
+const readValues = column => rows.map(row => parseFloat(row[Number(column.value)] ?? ""));
 
 /** @type {(values: number[], name: string) => number[]} */
 const applyScale = (values, name) => (isChecked(`log-${name}`) ? values.map(value => Math.log10(value)) : values);

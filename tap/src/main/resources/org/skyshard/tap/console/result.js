@@ -40,7 +40,7 @@ export function showResult({ fields, rows, release, overflow }, origin) {
   const header = fields.map((field, index) =>
     createElement("th", { className: classNames[index] }, field.name, createSpan("muted", field.unit)));
   const body = rows.slice(0, MAX_TABLE_ROWS).map(row => createElement("tr", {}, ...row.map((value, index) =>
-    createElement("td", { className: classNames[index] }, value === "" ? createSpan("muted", "–") : value))));
+    createElement("td", { className: classNames[index] }, value ?? createSpan("null", "NULL")))));
   tableBox.append(createElement(
     "table", {}, createElement("thead", {}, createElement("tr", {}, ...header)), createElement("tbody", {}, ...body)));
   setPlotData(fields, rows);

@@ -3,20 +3,22 @@
 /** @import {Job} from "./api.js" */
 /**
  * @typedef {{coordinator_count: number, worker_count: number,
- *   replicas: {replica_count: number, degraded_chunks: {chunk_id: number, live_replica_count: number}[]}}} Health
+ *   replicas: {replica_count: number, unavailable_workers: string[],
+ *   degraded_chunks: {chunk_id: number, live_replica_count: number}[]}}} Health
  * @typedef {{getColor: (chunkId: number) => number[], legend: (Node | string)[], detail: string}} Layer
  */
-import { fetchJson } from "./api.js";
+import { fetchJson, fetchStatus } from "./api.js";
 import { createElement, createTabs, formatCompact, formatCount, getElement } from "./dom.js";
 
+const MAX_LISTED_COUNT = 12;
 const DENSITY_COLORS = [[24, 30, 84], [88, 48, 140], [182, 64, 128], [246, 130, 88], [253, 232, 150]];
 const COLORS = { healthy: [56, 150, 116], degraded: [255, 209, 102], unavailable: [255, 90, 104], pending: [40, 50, 76] };
 
 const canvas = getElement("sky", HTMLCanvasElement);
 const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-const releaseInput = getElement("map-release", HTMLSelectElement);
 const detail = getElement("map-detail", HTMLDivElement);
 
+let releaseName = "";
 let mode = "density";
 let chunkIds = new Int32Array(0);
 /** @type {number[]} */
@@ -31,22 +33,18 @@ createTabs("map-tabs", value => {
   drawMap();
 });
 
-/** @type {(releases: string[], currentRelease: ?string) => Promise<void>} */
-export function showReleases(releases, currentRelease) {
-  releaseInput.replaceChildren(...releases.map(name => new Option(name, name, false, name === currentRelease)));
-  return loadRaster();
-}
-
 /** Sets the job whose scan the map shows. @param {?Job} job @returns {void} */
 export function showScan(job) {
   scannedJob = job;
   if (mode === "scan") drawMap();
 }
 
-/** @returns {Promise<void>} */
+/** Returns a warning for each kind of missing replica. @returns {Promise<string[]>} */
 export async function refreshHealth() {
-  if (!releaseInput.value) return;
-  const latest = /** @type {Health} */ (await fetchJson(`api/releases/${releaseInput.value}/health`));
+  const requestedName = releaseName;
+  if (!requestedName) return [];
+  const latest = /** @type {Health} */ (await fetchStatus(`api/releases/${requestedName}/health`));
+  if (requestedName !== releaseName) return refreshHealth();
   health = latest;
   const degradedCount = latest.replicas.degraded_chunks.length;
   getElement("cluster-summary", HTMLElement).textContent = [
@@ -55,22 +53,41 @@ export async function refreshHealth() {
     formatCount(densities.length, "chunk") + (degradedCount ? `, ${degradedCount} with missing replicas` : ""),
   ].join(" · ");
   if (mode === "replicas") drawMap();
+  const { unavailable_workers, degraded_chunks } = latest.replicas;
+  /** @type {(isAvailable: boolean) => number[]} */
+  const listChunks = isAvailable =>
+    degraded_chunks.filter(chunk => chunk.live_replica_count > 0 === isAvailable).map(chunk => chunk.chunk_id);
+  return [
+    ...describeList("Unavailable workers", unavailable_workers),
+    ...describeList("Chunks without a replica", listChunks(false)),
+    ...describeList("Chunks with missing replicas", listChunks(true)),
+  ];
 }
 
-/** @returns {Promise<void>} */
-async function loadRaster() {
-  if (!releaseInput.value) {
+/** @type {(label: string, items: (string | number)[]) => string[]} */
+function describeList(label, items) {
+  const remainder = items.length > MAX_LISTED_COUNT ? ` and ${items.length - MAX_LISTED_COUNT} more` : "";
+  return items.length ? [`${label}: ${items.slice(0, MAX_LISTED_COUNT).join(", ")}${remainder}`] : [];
+}
+
+/** @param {?string} name @returns {Promise<void>} */
+export async function showRelease(name) {
+  if (!name) {
+    releaseName = "";
+    chunkIds = new Int32Array(0);
+    context.clearRect(0, 0, canvas.width, canvas.height);
     detail.textContent = "No release is published.";
     return;
   }
-  const raster = await fetchJson(`api/releases/${releaseInput.value}/sky-map`);
+  const raster = await fetchJson(`api/releases/${name}/sky-map`);
+  releaseName = name;
   Object.assign(canvas, { width: raster.width, height: raster.height });
   densities = raster.densities;
   chunkIds = new Int32Array(raster.width * raster.height);
   for (let index = 0, pixel = 0; index < raster.runs.length; index += 2) {
     chunkIds.fill(raster.runs[index], pixel, (pixel += raster.runs[index + 1]));
   }
-  await refreshHealth();
+  health = null;
   drawMap();
 }
 
@@ -116,7 +133,7 @@ function createReplicaLayer() {
 
 /** @returns {Layer} */
 function createScanLayer() {
-  const progress = scannedJob?.release === releaseInput.value ? scannedJob.progress : null;
+  const progress = scannedJob?.release === releaseName ? scannedJob.progress : null;
   const completed = new Set(progress?.completed_chunks);
   const density = createDensityLayer();
   return {
@@ -147,9 +164,8 @@ function drawMap() {
   detail.textContent = layer.detail;
 }
 
-releaseInput.onchange = loadRaster;
 canvas.onmouseleave = drawMap;
-canvas.onmousemove = event => {
+canvas.onmousemove = (/** @type {MouseEvent} */ event) => {
   const scale = canvas.width / canvas.clientWidth;
   const chunkId = chunkIds[Math.floor(event.offsetY * scale) * canvas.width + Math.floor(event.offsetX * scale)];
   if (chunkId >= 0) detail.textContent = `Chunk ${chunkId}: ${formatCompact(densities[chunkId])} rows per deg²`;

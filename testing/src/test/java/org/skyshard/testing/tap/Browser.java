@@ -7,11 +7,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -52,6 +56,24 @@ final class Browser implements AutoCloseable {
         await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .untilAsserted(() -> findElement(selector).click());
+    }
+
+    void doubleClickElement(String selector) {
+        new Actions(driver).doubleClick(findElement(selector)).perform();
+    }
+
+    /** Sends a key to the element that has the focus. */
+    void pressKey(Keys key) {
+        new Actions(driver).sendKeys(key).perform();
+    }
+
+    Alert getConfirmation() {
+        return driver.switchTo().alert();
+    }
+
+    /** Continues in a new tab, which has an empty session storage. */
+    void openTab(String url) {
+        driver.switchTo().newWindow(WindowType.TAB).get(url);
     }
 
     void typeText(String selector, String text) {

@@ -177,6 +177,7 @@ class TapClientsTest {
             browser.waitForText("#table tbody", SampleReleases.MARKUP + " 9007199254740993");
             assertThat(browser.countElements("img")).as("only the logo").isOne();
             browser.clickElement(".job option[value=parquet]");
+            browser.clickElement(".job .download");
             Path download = directory.resolve(client.listJobs(1).getFirst().id() + ".parquet");
             await().atMost(Browser.TIMEOUT).until(() -> Files.exists(download) && Files.size(download) > 0);
 
@@ -206,6 +207,7 @@ class TapClientsTest {
         assertThat(stilts.output()).contains("chunk");
         try (Browser browser = new Browser(url, directory)) {
             browser.waitForText("#cluster-summary", "with missing replicas");
+            browser.waitForText("#cluster-warning", "Unavailable workers: worker-1 · Chunks without a replica: ");
             browser.clickElement("#map-tabs [value=replicas]");
             assertThat(browser.findElement("#legend").getText()).containsPattern("[1-9]\\d* unavailable");
         }

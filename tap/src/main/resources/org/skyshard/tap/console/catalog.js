@@ -1,0 +1,54 @@
+// @ts-check
+// The selected release, with its schema, examples and map. The selection follows the current release until the user chooses another.
+/** @import {Catalog, Status} from "./api.js" */
+import { showAccount } from "./account.js";
+import { fetchJson } from "./api.js";
+import { getElement } from "./dom.js";
+import { getQuery, loadQuery } from "./editor.js";
+import { showSchemas } from "./schema.js";
+import { showRelease } from "./sky-map.js";
+
+const releaseMenu = getElement("release", HTMLSelectElement);
+const exampleMenu = getElement("examples", HTMLSelectElement);
+
+/** Empty for the current release. */
+let chosenRelease = "";
+let loadedState = "";
+
+/** Returns the value of the TAP parameter RELEASE. @type {() => string} */
+export const getChosenRelease = () => chosenRelease;
+
+/** @param {() => unknown} listener @returns {void} */
+export function setReleaseListener(listener) {
+  releaseMenu.onchange = () => {
+    chosenRelease = releaseMenu.selectedOptions[0].defaultSelected ? "" : releaseMenu.value;
+    listener();
+  };
+}
+
+/** Loads the catalog if the user, the releases or the choice changed. @type {(status: Status) => Promise<void>} */
+export async function refreshCatalog({ user, releases, current_release }) {
+  if (!releases.includes(chosenRelease)) chosenRelease = "";
+  const requestedRelease = chosenRelease;
+  const state = JSON.stringify([user, releases, current_release, requestedRelease]);
+  if (state === loadedState) return;
+  const selected = requestedRelease || current_release;
+  showAccount(user);
+  releaseMenu.replaceChildren(...releases.map(name =>
+    new Option(name === current_release ? `${name} (current)` : name, name, name === current_release, name === selected)));
+  releaseMenu.value = selected ?? "";
+  const catalog = /** @type {Catalog} */ (await fetchJson(`api/catalog?RELEASE=${requestedRelease}`));
+  showSchemas(catalog.schemas);
+  showExamples(catalog);
+  await showRelease(selected);
+  loadedState = state;
+}
+
+/** Examples name their release, so an unedited one is replaced. @param {Catalog} catalog @returns {void} */
+function showExamples({ examples }) {
+  const shown = [...exampleMenu.options].find(option => option.value === getQuery());
+  exampleMenu.replaceChildren(...examples.map(({ name, query }) => new Option(name, query, false, name === shown?.text)));
+  if (shown || !getQuery()) loadQuery(exampleMenu.value);
+}
+
+getElement("load-example", HTMLButtonElement).onclick = () => loadQuery(exampleMenu.value);

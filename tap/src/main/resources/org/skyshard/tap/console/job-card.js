@@ -1,0 +1,95 @@
+// @ts-check
+// One job's card. A refresh changes only text and progress, so that its controls keep the focus.
+/** @import {Job} from "./api.js" */
+import { downloadFile, sendRequest } from "./api.js";
+import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
+import { loadQuery } from "./editor.js";
+import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
+import { readResult } from "./votable.js";
+
+const FORMATS = { VOTable: "votable", CSV: "csv", TSV: "tsv", FITS: "fits", Parquet: "parquet" };
+const MAX_PART_COUNT = 99_999;
+
+/** @type {(job: Job) => boolean} */
+export const isActive = job => job.phase === "QUEUED" || job.phase === "EXECUTING";
+
+/** @type {(job: Job) => string} */
+function describeJob({ phase, progress, row_count, creation_time, end_time }) {
+  if (phase === "COMPLETED" && end_time) {
+    return `${formatCount(row_count, "row")} in ${formatDuration(Date.parse(end_time) - Date.parse(creation_time))}`;
+  }
+  if (progress?.queue_position) return `position ${progress.queue_position}`;
+  if (!progress?.planned_unit_count) return "";
+  const percent = Math.floor((100 * progress.completed_unit_count) / progress.planned_unit_count);
+  const estimate = progress.estimated_completion;
+  return `${percent}%` + (estimate ? `, about ${formatDuration(Date.parse(estimate) - Date.now())} left` : "");
+}
+
+/** Shows the first of as many parts as make each fit the preview. @type {(job: Job) => Promise<void>} */
+async function previewResult(job) {
+  const partCount = Math.max(1, Math.ceil(job.row_count / MAX_PREVIEW_ROWS));
+  const name = partCount === 1 ? "result" : `parts/part-00001-of-${String(partCount).padStart(5, "0")}.vot`;
+  clearResult("Loading…");
+  const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
+  showResult({ ...result, overflow: false }, `job ${job.id}` + (partCount > 1 ? `, the start of ${formatCount(job.row_count, "row")}` : ""));
+}
+
+/** @type {(label: string, action: () => Promise<unknown>) => HTMLElement} */
+const createButton = (label, action) =>
+  createElement("button", { className: label.toLowerCase(), onclick: createClickHandler(() => action().catch(showError)) }, label);
+
+/** @type {(job: Job) => HTMLElement[]} */
+function createResultControls(job) {
+  const options = Object.entries(FORMATS).map(([label, format]) => new Option(label, format));
+  const menu = createElement("select", { ariaLabel: "Download format" }, ...options);
+  const download = createButton("Download", () => downloadFile(
+    `tap/async/${job.id}/results/result?RESPONSEFORMAT=${menu.value}`, `${job.id}.${menu.value.replace("votable", "vot")}`));
+  const view = createButton("View", () => previewResult(job));
+  view.hidden = job.row_count > MAX_PREVIEW_ROWS * MAX_PART_COUNT;
+  return [view, menu, download];
+}
+
+/** @type {(job: Job, onChange: () => void) => HTMLElement[]} */
+function createControls(job, onChange) {
+  const path = `tap/async/${job.id}`;
+  if (isActive(job)) {
+    return [createButton("Abort", () => sendRequest(`${path}/phase?PHASE=ABORT`, { method: "POST", redirect: "manual" }).then(onChange))];
+  }
+  const deletion = createButton("Delete", async () => {
+    if (confirm(`Delete job ${job.id} and its result?`)) await sendRequest(path, { method: "DELETE", redirect: "manual" }).then(onChange);
+  });
+  return [...(job.phase === "COMPLETED" ? createResultControls(job) : []), deletion];
+}
+
+/**
+ * @param {string} query
+ * @param {() => void} onChange called after the job was aborted or deleted
+ * @returns {{element: HTMLElement, updateCard: (job: Job) => void}}
+ */
+export function createJobCard(query, onChange) {
+  const [phase, summary] = [createSpan("", ""), createSpan("spacer", "")];
+  const [details, failure, controls] = ["details", "failure", "toolbar"].map(className => createElement("div", { className }));
+  const progress = createElement("progress", {});
+  const element = createElement(
+    "div", { className: "job" },
+    createElement("div", { className: "toolbar" }, phase, summary),
+    createElement("button", { className: "query", title: "Copy to the editor", onclick: () => loadQuery(query) }, query),
+    details, progress, failure, controls);
+  let controlState = "";
+  /** @param {Job} job */
+  const updateCard = job => {
+    Object.assign(phase, { className: `phase ${job.phase}`, textContent: job.phase });
+    summary.textContent = describeJob(job);
+    const plannedCount = job.progress?.planned_unit_count;
+    Object.assign(progress, { hidden: !plannedCount, max: plannedCount || 1, value: job.progress?.completed_unit_count ?? 0 });
+    const detailText = [job.id, new Date(job.creation_time).toLocaleString(), job.release].filter(Boolean).join(" · ");
+    // Replacing equal text would clear the user's selection.
+    if (details.textContent !== detailText) details.textContent = detailText;
+    const state = isActive(job) ? "active" : job.phase;
+    if (state === controlState) return;
+    controlState = state;
+    failure.textContent = job.error ?? "";
+    controls.replaceChildren(...createControls(job, onChange));
+  };
+  return { element, updateCard };
+}
