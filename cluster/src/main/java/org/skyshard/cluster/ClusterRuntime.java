@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.file.FileFetcher;
 import org.skyshard.cluster.file.FileService;
 import org.skyshard.cluster.file.FileStore;
@@ -77,6 +78,15 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
             NodeCredentials.checkBindHost(configuration.bindHost(), credentials);
             disks = new NodeDisks(configuration);
             resources.push(disks);
+            double reservePercent = settings.getDouble("disk.repair_reserve_percent", 5);
+            if (!(reservePercent >= 0 && reservePercent <= 100)) {
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT,
+                        "disk.repair_reserve_percent must be between 0 and 100, but is " + reservePercent);
+            }
+            disks.getDirectories().stream()
+                    .filter(DataDirectory::isHealthy)
+                    .forEach(directory -> directory.reserveForRepair(reservePercent / 100));
             LocalFileStore files =
                     new LocalFileStore(disks.getDirectories(), settings.getBytes("disk.reserved_bytes", 128 << 20));
             metadata = new ZooKeeperStore(

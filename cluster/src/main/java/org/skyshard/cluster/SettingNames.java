@@ -11,6 +11,7 @@ public final class SettingNames {
             "admission.scan_slots",
             "admission.user_scan_slots",
             "disk.extra_directories",
+            "disk.repair_reserve_percent",
             "disk.reserved_bytes",
             "disk.timeout",
             "http.configuration",

@@ -3,10 +3,13 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,13 +18,21 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
 import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.tap.http.Json;
 
@@ -73,6 +84,46 @@ class ResultDownloadTest extends ServerFixture {
         HttpResponse<byte[]> repeated = fetchBytes(path);
         assertThat(repeated.headers().firstValueAsLong("Content-Length")).hasValue(expected.length);
         assertThat(Arrays.mismatch(repeated.body(), expected)).isEqualTo(-1);
+    }
+
+    /** The footer of so many columns makes row groups large enough to be encoded in several tasks. */
+    @Test
+    void encodesLargeRowGroupsByColumnRanges() throws Exception {
+        List<ColumnSchema> columns = new ArrayList<>();
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (int index = 0; index < 24_000; index++) {
+            int[] values = new int[100];
+            Arrays.fill(values, index);
+            columns.add(new ColumnSchema("c" + index, DataType.INTEGER));
+            vectors.add(new IntColumn(values, null));
+        }
+        backend.results.put("wide", new FakeResult(columns, Collections.nCopies(24, new Batch(100, vectors))));
+        String path = "/tap/async/" + client.submitJob(new TapQuery("wide", "parquet")) + "/results/result";
+
+        byte[] bytes = fetchBytes(path).body();
+        int footerOffset = bytes.length
+                - 8
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerOffset, bytes.length));
+        assertThat(footer.getNum_rows()).isEqualTo(2400);
+        assertThat(footer.getRow_groups()).hasSize(12);
+        long offset = 4;
+        for (RowGroup rowGroup : footer.getRow_groups()) {
+            for (int index = 0; index < columns.size(); index++) {
+                ColumnMetaData chunk = rowGroup.getColumns().get(index).getMeta_data();
+                assertThat(chunk.getDictionary_page_offset()).isEqualTo(offset);
+                assertThat(ByteBuffer.wrap(chunk.getStatistics().getMax_value())
+                                .order(ByteOrder.LITTLE_ENDIAN)
+                                .getInt())
+                        .isEqualTo(index);
+                offset += chunk.getTotal_compressed_size();
+            }
+        }
+        assertThat(offset).isEqualTo(footerOffset);
+        byte[] suffix =
+                fetchBytes(path, "Range", "bytes=" + footerOffset / 2 + "-").body();
+        assertThat(Arrays.mismatch(suffix, Arrays.copyOfRange(bytes, footerOffset / 2, bytes.length)))
+                .isEqualTo(-1);
     }
 
     /** If this fails, an encoder's bytes have changed: increase ResultFile.ENCODING_VERSION, and then update both values. */

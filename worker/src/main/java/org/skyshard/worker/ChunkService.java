@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -11,8 +12,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.ScheduledChannel;
 import org.skyshard.exchange.partial.PartialFile;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.protocol.ChunkRows;
@@ -83,16 +86,17 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             // A hard link must be on the disk of its target.
             Path linkName = fileStore.createTemporaryPath().getFileName();
             Path link = Files.createLink(partial.path().resolveSibling(linkName), partial.path());
-            // The disk writes while the frames and the whole file are checksummed.
-            Future<?> sync = diskThreads.submit(() -> {
-                LocalFileStore.syncPath(partial.path());
-                return null;
-            });
             Future<FrameIndex> index = diskThreads.submit(partial::indexFrames);
             FileInfo file = diskThreads
-                    .submit(() -> fileStore.commitFile(link, request.getFileName()))
+                    .submit(() -> {
+                        // The commit's own sync would write up to 16 MiB in one burst, which stalls lookups.
+                        try (ScheduledChannel channel =
+                                DiskFiles.openChannel(link, IoClass.RESULT, StandardOpenOption.READ)) {
+                            channel.forceAppendedFile();
+                        }
+                        return fileStore.commitFile(link, request.getFileName());
+                    })
                     .get();
-            sync.get();
             return PersistPartialResponse.newBuilder()
                     .setSizeBytes(file.sizeBytes())
                     .setChecksum(file.checksum())

@@ -1,9 +1,11 @@
 package org.skyshard.cluster.file;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,7 @@ public final class DataDirectory {
     private final Path path;
     private volatile boolean writable = true;
     private volatile boolean hung;
+    private volatile long repairReserveBytes;
 
     public DataDirectory(Path directory) {
         path = directory.toAbsolutePath().normalize();
@@ -70,6 +73,30 @@ public final class DataDirectory {
 
     public boolean isHealthy() {
         return writable && !hung;
+    }
+
+    /**
+     * Reserves a share of the space that the node can use: its files and the free bytes. Other programs' files do not count,
+     * so a disk that they have nearly filled stays usable. The node's files are counted in the background.
+     */
+    public void reserveForRepair(double share) {
+        repairReserveBytes = (long) (share * getUsableBytes());
+        Thread.ofPlatform()
+                .name("disk-usage")
+                .daemon()
+                .start(() -> repairReserveBytes = (long) (share * (sumFileSizes(path.toFile()) + getUsableBytes())));
+    }
+
+    /** A file that is deleted meanwhile counts as empty. */
+    private static long sumFileSizes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children).mapToLong(DataDirectory::sumFileSizes).sum();
+    }
+
+    long getRepairReserveBytes() {
+        return repairReserveBytes;
     }
 
     long getUsableBytes() {

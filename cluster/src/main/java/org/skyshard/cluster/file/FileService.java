@@ -103,7 +103,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             if (store.isIntact(file, ioClass, _ -> {})) {
                 store.syncFiles(List.of(file));
             } else {
-                checkSpace(file.name(), file.sizeBytes(), store.getAvailableBytes());
+                checkSpace(
+                        file.name(),
+                        file.sizeBytes(),
+                        ioClass == IoClass.REPAIR ? store.getRepairBytes() : store.getAvailableBytes());
                 fetcher.fetchFile(
                         file,
                         request.getSourcesList().stream()
@@ -148,9 +151,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             name = request.getName();
             offset = request.getOffset();
             channel = DiskFiles.openChannel(
-                    store.resolvePath(name),
-                    Enums.getIfPresent(IoClass.class, request.getIoClass()).or(IoClass.RESULT),
-                    StandardOpenOption.READ);
+                    store.resolvePath(name), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
             endOffset = request.getLength() < 0 ? channel.size() : offset + request.getLength();
         }
 

@@ -267,7 +267,16 @@ public final class LocalFileStore implements FileStore {
                 .sum();
     }
 
+    /** As {@link #getAvailableBytes()}, with the repair reserve. */
+    public long getRepairBytes() {
+        return listHealthyDirectories().stream().mapToLong(this::getRepairBytes).sum();
+    }
+
     private long getAvailableBytes(DataDirectory directory) {
+        return Math.max(0, getRepairBytes(directory) - directory.getRepairReserveBytes());
+    }
+
+    private long getRepairBytes(DataDirectory directory) {
         return Math.max(0, directory.getUsableBytes() - reservedBytes);
     }
 
@@ -277,7 +286,7 @@ public final class LocalFileStore implements FileStore {
         DataDirectory chosen = candidates.getFirst();
         long totalBytes = 0;
         for (int index = 0; index < candidates.size() && candidates.size() > 1; index++) {
-            long bytes = getAvailableBytes(candidates.get(index));
+            long bytes = getRepairBytes(candidates.get(index));
             totalBytes += bytes;
             if (bytes > 0 && ThreadLocalRandom.current().nextLong(totalBytes) < bytes) {
                 chosen = candidates.get(index);

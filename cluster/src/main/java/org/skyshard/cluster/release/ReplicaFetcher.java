@@ -79,7 +79,7 @@ final class ReplicaFetcher {
 
     private void fetchFile(
             FileInfo file, List<String> preferredIds, Iterator<NodeInfo> otherSources, IntConsumer throttle) {
-        if (services.files().getAvailableBytes() < file.sizeBytes()) {
+        if (services.files().getRepairBytes() < file.sizeBytes()) {
             throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk has no space for " + file.name());
         }
         List<NodeInfo> candidates = Lists.newArrayList(services.iteratePeers(preferredIds.stream()));

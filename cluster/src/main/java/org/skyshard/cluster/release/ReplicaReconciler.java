@@ -139,7 +139,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
             status.clearReleases();
         }
         return status.setFingerprint(fingerprint)
-                .setAvailableBytes(services.files().getAvailableBytes())
+                .setAvailableBytes(services.files().getRepairBytes())
                 .setHasPendingCopies(copies.hasPendingCopies())
                 .setCopiedBytes(copies.getCopiedBytes())
                 .build();

@@ -118,6 +118,16 @@ public final class ScheduledChannel extends FileChannel {
         file.force(includesMetadata);
     }
 
+    /** As {@link #force}, for a file that another scheduled channel has appended to and closed. */
+    public void forceAppendedFile() throws IOException {
+        long size = file.size();
+        synchronized (this) {
+            dirtyStart = Math.max(0, size - WRITE_BACK_DISTANCE - MAXIMUM_REQUEST_BYTES);
+            dirtyEnd = size;
+        }
+        force(true);
+    }
+
     @Override
     public long position() throws IOException {
         return file.position();
