@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -312,8 +313,9 @@ public final class LocalFileStore implements FileStore {
 
     private DataDirectory findDirectory(Path path) {
         return directories.stream()
-                .filter(directory -> path.startsWith(directory.root) || path.startsWith(directory.temporaryDirectory))
-                .findFirst()
+                .filter(directory -> path.startsWith(directory.getPath()))
+                // One data directory can be mounted inside another.
+                .max(Comparator.comparing(DataDirectory::getPath))
                 .orElseThrow(() -> new IllegalArgumentException(path + " is in no data directory"));
     }
 
