@@ -1,6 +1,5 @@
 package org.skyshard.storage;
 
-import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
@@ -43,15 +42,9 @@ final class IdIndex {
                 page < directory.getPageCount() && directory.getMinimum(0, page) <= rounded;
                 page++) {
             int firstRow = directory.getFirstRow(page);
-            int rowCount = directory.getFirstRow(page + 1) - firstRow;
-            long[] values = ((LongColumn) keys.read(firstRow, rowCount)).values();
-            int index = Arrays.binarySearch(values, 0, rowCount, key);
-            while (index > 0 && values[index - 1] == key) {
-                index--;
-            }
-            for (; index >= 0 && index < rowCount && values[index] == key; index++) {
-                locations.add(
-                        new RowLocation(key, readInt(chunkIds, firstRow + index), readInt(rows, firstRow + index)));
+            int endRow = directory.getFirstRow(page + 1);
+            for (int row = findFirstRow(key, firstRow, endRow); row < endRow && readKey(row) == key; row++) {
+                locations.add(new RowLocation(key, readInt(chunkIds, row), readInt(rows, row)));
             }
         }
     }
@@ -78,6 +71,25 @@ final class IdIndex {
             page++;
         }
         return page;
+    }
+
+    /** Decodes only the keys that the binary search compares. */
+    private int findFirstRow(long key, int firstRow, int endRow) {
+        int low = firstRow;
+        int high = endRow;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (readKey(middle) < key) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long readKey(int row) {
+        return ((LongColumn) keys.read(row, 1)).values()[0];
     }
 
     private static int readInt(ColumnReader column, int row) {

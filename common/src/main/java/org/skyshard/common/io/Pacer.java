@@ -1,14 +1,15 @@
 package org.skyshard.common.io;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spaces requests just under the rate of a throttled disk. A token bucket, as in hypervisors and cgroups, passes requests
  * at once until it is empty and then <em>stalls</em> all of them for about 100 ms, whatever the queue depth.
  *
- * <p>Pacing starts when a disk that lookups use has stalled, at the highest rates that it has passed. A stall with another
+ * <p>Pacing starts when a disk that lookups use has stalled long or often, at the highest rates that it has passed. A stall with another
  * cause, such as a garbage collection, therefore costs little. Only a disk that stalls for much of a second resets those
- * rates. Pacing ends when lookups do, or when stalls stay frequent.
+ * rates. Pacing ends when lookups do.
  *
  * <p>Times are in nanoseconds. For one thread at a time.
  */
@@ -16,14 +17,14 @@ final class Pacer {
     private static final long MILLISECOND = 1_000_000;
     private static final long MEASUREMENT_NANOS = 1000 * MILLISECOND;
     private static final long LOOKUP_TIMEOUT_NANOS = 60_000 * MILLISECOND;
-    private static final long MAXIMUM_BACKOFF_NANOS = 30_000 * MILLISECOND;
+
     private static final long MINIMUM_STALL_NANOS = 25 * MILLISECOND;
 
     private static final int FREQUENT_STALL_COUNT = 3;
-    private static final double THROTTLED_STALL_SHARE = 0.4;
+    private static final double THROTTLED_STALL_SHARE = 0.2;
 
-    /** For each second with an unexplained stall, so that a small loss of capacity is followed too. */
-    private static final double PEAK_DECAY = 0.997;
+    /** A throttled disk stalls again within this time. A single stall is ignored unless it is long. */
+    private static final long REPEATED_STALL_NANOS = 500 * MILLISECOND;
 
     private final UsageHistory bytes = new UsageHistory();
     private final UsageHistory operations = new UsageHistory();
@@ -33,16 +34,17 @@ final class Pacer {
     private long measurementStartOperations;
     private int stallCount;
     private long totalStallCount;
-    private long unexplainedStallNanos;
+    private long lastStallNanos;
     private double medianServiceNanos = MILLISECOND;
     private long lookupDeadlineNanos;
-    private long retryNanos;
-    private long backoffNanos;
+    private boolean wasThrottled;
+    private boolean hasLongStall;
+    private long stallNanos;
 
     Pacer(long nanos) {
         measurementStartNanos = nanos;
         lookupDeadlineNanos = nanos;
-        retryNanos = nanos;
+        lastStallNanos = nanos - REPEATED_STALL_NANOS;
     }
 
     /** Returns the limit on bytes per second, or 0 if requests are not paced. */
@@ -78,8 +80,15 @@ final class Pacer {
         if (serviceNanos > MINIMUM_STALL_NANOS + 2 * medianServiceNanos) {
             stallCount++;
             totalStallCount++;
-            if (limits == null || !limits.handleStall(nanos - serviceNanos, nanos)) {
-                unexplainedStallNanos += serviceNanos;
+            hasLongStall |= serviceNanos > PacingLimits.LONG_STALL_NANOS;
+            stallNanos += serviceNanos;
+            long intervalNanos = nanos - lastStallNanos;
+            lastStallNanos = nanos;
+            bytes.markStall(intervalNanos);
+            operations.markStall(intervalNanos);
+            if (limits != null
+                    && (intervalNanos < REPEATED_STALL_NANOS || serviceNanos > PacingLimits.LONG_STALL_NANOS)) {
+                limits.handleStall(nanos - serviceNanos, nanos);
             }
         }
         medianServiceNanos =
@@ -96,44 +105,35 @@ final class Pacer {
 
     private void finishMeasurement(long nanos) {
         long elapsedNanos = nanos - measurementStartNanos;
-        updatePeak(bytes, bytes.getTotal() - measurementStartBytes, elapsedNanos, nanos);
-        updatePeak(operations, operations.getTotal() - measurementStartOperations, elapsedNanos, nanos);
+        double byteRate = (double) Math.max(1, bytes.getTotal() - measurementStartBytes) / elapsedNanos;
+        double operationRate = (double) Math.max(1, operations.getTotal() - measurementStartOperations) / elapsedNanos;
+        boolean throttled = stallCount >= FREQUENT_STALL_COUNT && stallNanos > THROTTLED_STALL_SHARE * elapsedNanos;
+        for (UsageHistory history : List.of(bytes, operations)) {
+
+            history.updatePeakRate(limits == null ? measurementStartNanos : limits.startNanos, nanos);
+        }
         if (nanos - lookupDeadlineNanos >= 0) {
             limits = null;
-        } else if (stallCount >= FREQUENT_STALL_COUNT && limits != null) {
-            boolean failedSoon = nanos - limits.startNanos < 5 * MEASUREMENT_NANOS;
-            backoffNanos = failedSoon ? Math.clamp(2 * backoffNanos, MEASUREMENT_NANOS, MAXIMUM_BACKOFF_NANOS) : 0;
-            retryNanos = nanos + backoffNanos;
-            limits = null;
-        } else if (unexplainedStallNanos > 0 && limits == null && nanos - retryNanos >= 0) {
+        } else if (limits != null && throttled) {
+            limits.handleThrottling(
+                    Math.max(byteRate, bytes.getThrottledRate()),
+                    Math.max(operationRate, operations.getThrottledRate()),
+                    wasThrottled || stallCount >= 2 * FREQUENT_STALL_COUNT,
+                    nanos);
+        } else if (limits == null && (throttled || hasLongStall)) {
             limits = new PacingLimits(
-                    new RateLimit(bytes, bytes.peakRate, nanos),
-                    new RateLimit(operations, operations.peakRate, nanos),
+                    new RateLimit(bytes, Math.max(byteRate, bytes.peakRate), nanos),
+                    new RateLimit(operations, Math.max(operationRate, operations.peakRate), nanos),
                     nanos);
         }
+        wasThrottled = throttled;
+        hasLongStall = false;
+        bytes.resetThrottledRate();
+        operations.resetThrottledRate();
         measurementStartNanos = nanos;
         measurementStartBytes = bytes.getTotal();
         measurementStartOperations = operations.getTotal();
         stallCount = 0;
-        unexplainedStallNanos = 0;
-    }
-
-    private void updatePeak(UsageHistory history, long usage, long elapsedNanos, long nanos) {
-        history.throttledRateRepeats = false;
-        double meanRate = (double) Math.max(1, usage) / (elapsedNanos + UsageHistory.BURST_NANOS);
-        if (limits == null
-                && stallCount >= FREQUENT_STALL_COUNT
-                && unexplainedStallNanos > THROTTLED_STALL_SHARE * elapsedNanos) {
-            history.peakRate = meanRate;
-            double throttledRate = (double) usage / elapsedNanos;
-            history.throttledRateRepeats = Math.abs(throttledRate - history.throttledRate) < 0.15 * throttledRate;
-            history.throttledRate = throttledRate;
-        } else {
-            history.peakRate = Math.max(
-                    history.peakRate * (unexplainedStallNanos > 0 ? PEAK_DECAY : 1),
-                    Math.max(
-                            meanRate,
-                            history.estimateRate(limits == null ? measurementStartNanos : limits.startNanos, nanos)));
-        }
+        stallNanos = 0;
     }
 }

@@ -2,6 +2,9 @@ package org.skyshard.common.io;
 
 /** The two limits of one period of pacing, and the choice of the one that a stall or a delay is due to. */
 final class PacingLimits {
+    /** Shorter stalls often have other causes than throttling. */
+    static final long LONG_STALL_NANOS = 80_000_000;
+
     private static final long WINDOW_NANOS = 200_000_000;
 
     /** A limit may have caused a stall if its usage was at least this share of its estimated capacity. */
@@ -10,7 +13,9 @@ final class PacingLimits {
     /** If both may have, larger requests than this are taken to exhaust the bytes. */
     private static final int LARGE_REQUEST_BYTES = 128 << 10;
 
-    final long startNanos;
+    /** Usage before this time may have come from a larger bucket or capacity. */
+    long startNanos;
+
     private final RateLimit bytes;
     private final RateLimit operations;
     private long windowStartNanos;
@@ -27,11 +32,7 @@ final class PacingLimits {
         this.bytes = bytes;
         this.operations = operations;
         startNanos = nanos;
-        // Probing overestimates a bucket that is larger than assumed, and ends where it began.
-        RateLimit cause = bytes.getRate() > operations.getRate() * LARGE_REQUEST_BYTES ? bytes : operations;
-        if (cause.history.throttledRateRepeats) {
-            cause.holdCapacity(cause.history.throttledRate);
-        }
+
         refillBucket(nanos);
     }
 
@@ -66,28 +67,44 @@ final class PacingLimits {
         operationDelayNanos += Math.max(0, -difference);
     }
 
-    /** Returns false if the usage before the stall was below both estimated capacities. */
-    boolean handleStall(long stallStartNanos, long nanos) {
+    /** Handles a long or repeated stall. */
+    void handleStall(long stallStartNanos, long nanos) {
         double byteRate = bytes.history.estimateRate(startNanos, stallStartNanos);
         double operationRate = operations.history.estimateRate(startNanos, stallStartNanos);
         double byteUse = byteRate / bytes.getCapacity();
         double operationUse = operationRate / operations.getCapacity();
-        boolean blamesBytes = byteUse > operationUse;
-        if (Math.min(byteUse, operationUse) >= SATURATION) {
-            blamesBytes = bytes.getHoldNanos() == operations.getHoldNanos()
-                    ? meanRequestBytes > LARGE_REQUEST_BYTES
-                    : bytes.getHoldNanos() > operations.getHoldNanos();
-        }
+        boolean blamesBytes =
+                Math.min(byteUse, operationUse) < 0.85 ? byteUse > operationUse : blamesBytes(byteUse, operationUse);
         RateLimit cause = blamesBytes ? bytes : operations;
-        double use = Math.max(byteUse, operationUse);
+        double use = blamesBytes ? byteUse : operationUse;
         if (use >= SATURATION) {
             cause.confirmCapacity(blamesBytes ? byteRate : operationRate, nanos);
             (blamesBytes ? operations : bytes).raiseCapacity(blamesBytes ? operationRate : byteRate);
             refillBucket(nanos);
-        } else if (use >= SATURATION / 2) {
+        } else if (use >= SATURATION / 2 && nanos - stallStartNanos > LONG_STALL_NANOS) {
             cause.reduceCapacity();
         }
-        return use >= SATURATION;
+    }
+
+    /** Handles a second of frequent stalls. Unless they were sustained, it may have been partly idle, and lowers a limit only a little. */
+    void handleThrottling(double byteRate, double operationRate, boolean isSustained, long nanos) {
+        boolean blamesBytes = blamesBytes(byteRate / bytes.getCapacity(), operationRate / operations.getCapacity());
+        RateLimit cause = blamesBytes ? bytes : operations;
+        cause.resetCapacity(
+                Math.max(blamesBytes ? byteRate : operationRate, isSustained ? 0 : SATURATION * cause.getCapacity()),
+                nanos);
+        startNanos = nanos;
+        refillBucket(nanos);
+    }
+
+    /** The arguments are shares of the estimated capacities. */
+    private boolean blamesBytes(double byteUse, double operationUse) {
+        if (Math.min(byteUse, operationUse) < Math.min(SATURATION, 0.6 * Math.max(byteUse, operationUse))) {
+            return byteUse > operationUse;
+        }
+        return bytes.getHoldNanos() == operations.getHoldNanos()
+                ? meanRequestBytes > LARGE_REQUEST_BYTES
+                : bytes.getHoldNanos() > operations.getHoldNanos();
     }
 
     /** The requests that waited for a stall leave the bucket empty, and the next burst of lookups would stall again. */

@@ -6,7 +6,7 @@ package org.skyshard.common.io;
  * confirms the estimate. Times are in nanoseconds and rates per nanosecond.
  */
 final class RateLimit {
-    private static final double UTILIZATION = 0.96;
+    private static final double UTILIZATION = 0.945;
 
     /** Unused time that later requests may use, which absorbs late wake-ups and unequal request sizes. */
     private static final long CREDIT_NANOS = 20_000_000;
@@ -14,17 +14,21 @@ final class RateLimit {
     /** Lookups delay the next request by at most this, so that they cannot starve the other classes. */
     private static final long MAXIMUM_DEBT_NANOS = 300_000_000;
 
-    private static final long MINIMUM_HOLD_NANOS = 3_000_000_000L;
-    private static final long MAXIMUM_HOLD_NANOS = 64_000_000_000L;
+    private static final long MINIMUM_HOLD_NANOS = 8_000_000_000L;
+    private static final long MAXIMUM_HOLD_NANOS = 128_000_000_000L;
     private static final double CONFIRMATION_RATIO = 1.15;
     private static final double REDUCTION = 0.97;
-    private static final double MINIMUM_PEAK_SHARE = 0.97;
+    private static final double MINIMUM_PEAK_SHARE = 0.99;
     private static final double INITIAL_STEP = 0.01;
     private static final double STEP_GROWTH = 1.4;
 
     final UsageHistory history;
     private double capacity;
     private double rate;
+
+    /** Whether the capacity was measured during stalls, which is more exact than the usage before one. */
+    private boolean isMeasured;
+
     private double step = INITIAL_STEP;
     private long holdNanos;
     private long stallNanos;
@@ -71,30 +75,37 @@ final class RateLimit {
     void increaseRate(long nanos) {
         if (nanos - stallNanos >= holdNanos) {
             rate *= 1 + step;
-            step = Math.min(1, step * STEP_GROWTH);
+            step = Math.min(holdNanos > 0 ? 0.05 : 1, step * STEP_GROWTH);
         }
     }
 
     /** Handles a stall that this limit should have prevented; {@code observedRate} is near the capacity or above it. */
     void confirmCapacity(double observedRate, long nanos) {
         // A first stall far below the limit may have another cause, at a steady demand.
-        boolean wasBinding = holdNanos > 0 || observedRate > 0.7 * rate;
+        boolean wasBinding = holdNanos > 0 || observedRate > 0.6 * rate;
         holdNanos = wasBinding && observedRate < CONFIRMATION_RATIO * capacity
                 ? Math.clamp(4 * holdNanos, MINIMUM_HOLD_NANOS, MAXIMUM_HOLD_NANOS)
                 : 0;
         stallNanos = nanos;
-        setCapacity(Math.max(observedRate, MINIMUM_PEAK_SHARE * history.peakRate));
+        isMeasured &= holdNanos > 0;
+        setCapacity(isMeasured ? capacity : Math.max(observedRate, MINIMUM_PEAK_SHARE * history.peakRate));
     }
 
-    void holdCapacity(double observedRate) {
-        holdNanos = MAXIMUM_HOLD_NANOS;
-        setCapacity(observedRate);
+    /** Handles a second of frequent stalls, in which the disk passed {@code meanRate}. */
+    void resetCapacity(double meanRate, long nanos) {
+        boolean isConfirmed = Math.max(meanRate / capacity, capacity / meanRate) < CONFIRMATION_RATIO;
+        holdNanos = isConfirmed ? Math.clamp(4 * holdNanos, MINIMUM_HOLD_NANOS, MAXIMUM_HOLD_NANOS) : 0;
+        history.peakRate = meanRate;
+        isMeasured = true;
+        stallNanos = nanos;
+        setCapacity(meanRate);
     }
 
     /** Handles a stall below the capacity, which is either overestimated or not the cause. */
     void reduceCapacity() {
         if (holdNanos > 0) {
-            holdNanos = holdNanos > MINIMUM_HOLD_NANOS ? holdNanos / 2 : 0;
+
+            history.peakRate *= MINIMUM_PEAK_SHARE;
             setCapacity(Math.max(REDUCTION * capacity, MINIMUM_PEAK_SHARE * history.peakRate));
         }
     }

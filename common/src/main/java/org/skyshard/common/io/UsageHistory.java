@@ -12,17 +12,34 @@ final class UsageHistory {
     private final long[] sampleTotals = new long[SAMPLE_COUNT];
     private long sampleCount;
     private long total;
+    private long stallTotal;
+    private long throttledUsage;
+    private long throttledNanos;
 
     /** The highest rate that the disk has been seen to pass. */
     double peakRate;
 
-    /** The rate when the disk was last throttled without pacing, and whether it was the same the time before. */
-    double throttledRate;
-
-    boolean throttledRateRepeats;
-
     long getTotal() {
         return total;
+    }
+
+    /** Reports the end of a stall, {@code intervalNanos} after that of the previous one. */
+    void markStall(long intervalNanos) {
+        if (intervalNanos < BURST_NANOS * 3 / 2) {
+            throttledUsage += total - stallTotal;
+            throttledNanos += Math.max(BURST_NANOS, intervalNanos);
+        }
+        stallTotal = total;
+    }
+
+    /** Returns the mean rate between the ends of back-to-back stalls, or 0 if there were none. */
+    double getThrottledRate() {
+        return (double) throttledUsage / Math.max(1, throttledNanos);
+    }
+
+    void resetThrottledRate() {
+        throttledUsage = 0;
+        throttledNanos = 0;
     }
 
     void addUsage(long amount, long nanos) {
@@ -38,6 +55,15 @@ final class UsageHistory {
      * ran empty at {@code endNanos}, this is its rate.
      */
     double estimateRate(long startNanos, long endNanos) {
+        return estimateRate(startNanos, endNanos, BURST_NANOS);
+    }
+
+    /** Fixed time slices pass two allowances around a boundary, so only twice the burst gives a lower bound. */
+    void updatePeakRate(long startNanos, long endNanos) {
+        peakRate = Math.max(peakRate, estimateRate(startNanos, endNanos, 2 * BURST_NANOS));
+    }
+
+    private double estimateRate(long startNanos, long endNanos, long burstNanos) {
         double rate = 0;
         long endTotal = total;
         for (long sample = sampleCount - 1; sample >= Math.max(0, sampleCount - SAMPLE_COUNT); sample--) {
@@ -46,7 +72,7 @@ final class UsageHistory {
                 endTotal = sampleTotals[slot];
             } else if (sampleNanos[slot] - startNanos >= 0) {
                 rate = Math.max(
-                        rate, (double) (endTotal - sampleTotals[slot]) / (endNanos - sampleNanos[slot] + BURST_NANOS));
+                        rate, (double) (endTotal - sampleTotals[slot]) / (endNanos - sampleNanos[slot] + burstNanos));
             }
         }
         return rate;

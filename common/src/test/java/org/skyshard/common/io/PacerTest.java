@@ -16,6 +16,7 @@ class PacerTest {
     private static final long MILLISECOND = 1_000_000;
     private static final long SECOND = 1000 * MILLISECOND;
     private static final long TICK_NANOS = 100_000;
+    private static final long SLICE_NANOS = 100 * MILLISECOND;
     private static final int MEBIBYTE = 1 << 20;
 
     private record Request(boolean isLookup, int byteCount, long sentNanos) {}
@@ -35,6 +36,9 @@ class PacerTest {
     private long seekNanos = 10_000;
     private double nanosPerByte = 0.4;
     private double pausesPerSecond;
+    private boolean hasFixedSlices;
+    private double idlePeriodsPerSecond;
+    private long idleUntilNanos;
 
     /** The sizes of scan reads in KiB, each for {@code phaseNanos}; a size varies down to its half. */
     private int[] readSizes = {896};
@@ -77,11 +81,27 @@ class PacerTest {
         assertThat(outcome.stalledShare()).isLessThan(0.1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, 896", "3000, 16", "300, 128"})
+    void handlesFixedSlicesWithIrregularDemandAndPauses(int operations, int secondSize) {
+        hasFixedSlices = true;
+        idlePeriodsPerSecond = 1;
+        pausesPerSecond = 0.3;
+        operationsPerSecond = operations;
+        readSizes = new int[] {896, 512, secondSize};
+        phaseNanos = 10 * SECOND;
+        simulate(30);
+        Outcome outcome = simulate(200);
+        // The scans are idle for 18% of the time, and a pause takes 40 ms.
+        assertThat(outcome.utilization()).isGreaterThan(0.73);
+        assertThat(outcome.lookupP99Millis()).isLessThan(40);
+    }
+
     @Test
     void followsChangesOfTheCapacity() {
         for (int mebibytes : new int[] {125, 60, 500}) {
             bytesPerSecond = (double) mebibytes * MEBIBYTE;
-            simulate(mebibytes == 500 ? 75 : 10);
+            simulate(mebibytes == 500 ? 140 : 10);
             verifyPaced(simulate(100));
         }
     }
@@ -155,7 +175,10 @@ class PacerTest {
             pacer.recordLookup(8192, nanos);
             deviceQueue.add(new Request(true, 8192, nanos));
         }
-        while (depth.hasCapacity() && pacer.getDelayNanos(nanos) == 0) {
+        if (idlePeriodsPerSecond > 0 && random.nextDouble() < idlePeriodsPerSecond * TICK_NANOS / SECOND) {
+            idleUntilNanos = nanos + 200 * MILLISECOND;
+        }
+        while (nanos >= idleUntilNanos && depth.hasCapacity() && pacer.getDelayNanos(nanos) == 0) {
             int byteCount = readSizes[(int) (nanos / phaseNanos % readSizes.length)] * random.nextInt(512, 1025);
             depth.recordDispatch(byteCount, nanos);
             pacer.recordDispatch(byteCount, nanos);
@@ -164,16 +187,17 @@ class PacerTest {
     }
 
     private void advanceDevice() {
-        byteTokens = Math.min(bytesPerSecond * bucketSeconds, byteTokens + bytesPerSecond * TICK_NANOS / SECOND);
+        long refillNanos = !hasFixedSlices ? TICK_NANOS : nanos % SLICE_NANOS == 0 ? SLICE_NANOS : 0;
+        byteTokens = Math.min(bytesPerSecond * bucketSeconds, byteTokens + bytesPerSecond * refillNanos / SECOND);
         operationTokens = Math.min(
-                operationsPerSecond * bucketSeconds, operationTokens + operationsPerSecond * TICK_NANOS / SECOND);
+                operationsPerSecond * bucketSeconds, operationTokens + operationsPerSecond * refillNanos / SECOND);
         if (random.nextDouble() < pausesPerSecond * TICK_NANOS / SECOND) {
             stalledUntilNanos = Math.max(stalledUntilNanos, nanos + 40 * MILLISECOND);
         }
         servedNanos = deviceQueue.isEmpty() || nanos < stalledUntilNanos ? 0 : servedNanos + TICK_NANOS;
     }
 
-    /** A request that finds a bucket empty stalls the device for 100 ms. */
+    /** A request that finds a bucket empty stalls the device for 100 ms, or until the next fixed slice. */
     private Request completeRequest() {
         Request request = deviceQueue.peek();
         long serviceNanos = request == null ? Long.MAX_VALUE : seekNanos + (long) (request.byteCount * nanosPerByte);
@@ -181,7 +205,7 @@ class PacerTest {
             return null;
         }
         if (byteTokens < request.byteCount || operationTokens < 1) {
-            stalledUntilNanos = nanos + 100 * MILLISECOND;
+            stalledUntilNanos = nanos + SLICE_NANOS - (hasFixedSlices ? nanos % SLICE_NANOS : 0);
             return null;
         }
         servedNanos -= serviceNanos;
