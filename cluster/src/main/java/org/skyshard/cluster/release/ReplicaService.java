@@ -37,7 +37,8 @@ import org.skyshard.common.io.IoClass;
 /** Answers other nodes' questions about a worker's replicas. */
 final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     private static final int MAX_REPORTED_LINES = 100;
-    private static final int VERIFICATION_THREADS = 4;
+    private static final int VERIFICATION_THREADS =
+            Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
     private static final int MAX_REMEMBERED_LOADS = 4;
 
     private final ReleaseServices services;
