@@ -122,7 +122,7 @@ final class LoadJob {
     void runLoad(LoadRecord record) {
         try {
             runAttempts(record.directory(), parseSettings(record));
-            runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getUnitsPrefix(name));
+
             progress.reportSuccess();
         } catch (InterruptedException | RuntimeException | Error e) {
             SkyshardException failure = SkyshardException.classify(e);
@@ -139,7 +139,10 @@ final class LoadJob {
                     failure.getCode(),
                     failure.getMessage()
                             + (isResumable ? "; repeat the command to resume, or drop release " + name : ""));
+            return;
         }
+        // Deleting terabytes takes minutes, for which the operator need not wait.
+        runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getUnitsPrefix(name));
     }
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {

@@ -93,8 +93,9 @@ class ReleaseLoadTest {
                         .count());
         assertThat(reference.placement().getReplicaCount()).isEqualTo(2);
         reference.assertReplicasIntact();
-        assertThat(reference.fileRoots().apply("worker-0").resolve(UnitStore.getUnitsPrefix("reference")))
-                .doesNotExist();
+        await().untilAsserted(() -> assertThat(
+                        reference.fileRoots().apply("worker-0").resolve(UnitStore.getPrefix("reference")))
+                .doesNotExist());
     }
 
     @ParameterizedTest
