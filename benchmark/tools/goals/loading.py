@@ -18,9 +18,9 @@ def measure_load(session: Session) -> None:
 
 
 def measure_growth(session: Session) -> None:
-    """the same load at 1/16, 1/4 and all of its size, with chunks of 4 MB"""
+    """the same load at 1/16, 1/4 and all of its size, with chunks of 1 MB"""
     for divisor in (80, 20, 5):
-        measure_size(session, session.arguments.objects // divisor, "--chunk-size=4MB")
+        measure_size(session, session.arguments.objects // divisor, "--chunk-size=1MB")
 
 
 def measure_size(session: Session, object_count: int, *options: str) -> None:
