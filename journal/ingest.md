@@ -25,8 +25,7 @@ on 16 cores; the first visit-order run on cold JVMs took 9.5 s, and so did both 
 machine. The profile is flat (no method above 6%) and mostly array copies, so nothing was tuned. With 12 chunks of up to
 several hundred MB and 400 MB heaps, the sorts spill and the load takes 5.5 s.
 
-The remaining limit is the block count: unordered input gives segments x chunks blocks. At production size that needs a second
-shuffle level, which does not exist; input grouped by sky area does not need it.
+[load-shuffle.md](load-shuffle.md) describes how the number of blocks is bounded, and why running units now survive a failure.
 
 ## Unordered input
 15 million detections in random order, from 16 Parquet files, on one 8-core worker of a loaded machine. A warm load took 25 processor

@@ -31,7 +31,7 @@ Growth with chunks of 1 MB, so that files and chunks both grow: one worker with 
 The smallest input has too few files for all 12 units, so its step is steeper than 4. The two smaller sizes are mostly compilation.
 
 ## Temporary space
-The goal was 1.2 times one replica. Unpacked rows and keys took 2.07 times for 101 million detections in visit order.
+The goal was 1.2 times one replica. Unpacked rows, keys and sort spills took 2.07 times for 101 million detections in visit order.
 
 | part | before | now |
 | --- | --- | --- |
@@ -72,4 +72,4 @@ Three alternating runs; a run loads twice, starting with new JVMs.
 | large units, packed blocks, counting sort | 17.3 to 19.7 s | 11.4 to 12.7 s | 239 to 247 | 3.6 to 4.1 s | 3.9 s |
 
 Ordering children by a counting sort, one column at a time, took 20 million rows on 4 cores from 40-42 to 32-35 processor seconds (two
-runs each, not alternated).
+runs each, not alternated, and the chunk writer changed between them).
