@@ -45,7 +45,20 @@ public final class RangeBoundaries {
         SortWords.computePrefixes(sample.getColumn(0), firstKey, quantiles, 0, quantiles.length, boundaryPrefixes);
     }
 
-    /** Sets {@code partitions[i]} to the range of the i-th selected row. */
+    /** A binary search without branches, which would be mispredicted half of the time. */
+private int countLesserPrefixes(long prefix) {
+int start = 0;
+for (int length = boundaryPrefixes.length; length > 0; length /= 2) {
+long boundary = boundaryPrefixes[start + (length - 1) / 2];
+long difference = boundary - prefix;
+// The sign of the difference, corrected for overflow.
+int lesserMask = (int) ((difference ^ ((boundary ^ prefix) & (difference ^ boundary))) >> 63);
+start += ((length + 1) / 2) & lesserMask;
+}
+return start;
+}
+
+/** Sets {@code partitions[i]} to the range of the i-th selected row. */
     void assignPartitions(RowBatch batch, int[] partitions) {
         Batch keys = new Batch(batch.getRowCount(), RowCopier.viewColumns(batch, keyColumns));
         int[] rows = batch.getSelection().getRows();
@@ -54,9 +67,9 @@ public final class RangeBoundaries {
             long[] prefixes = lease.takeLongs(count);
             SortWords.computePrefixes(keys.getColumn(0), firstKey, rows, 0, count, prefixes);
             for (int index = 0; index < count; index++) {
-                int match = Arrays.binarySearch(boundaryPrefixes, prefixes[index]);
-                partitions[index] =
-                        match < 0 ? -match - 1 : comparator.findUpperBound(boundaries, 0, keys, rows[index]);
+                int range = countLesserPrefixes(prefixes[index]);
+boolean isTied = range < boundaryPrefixes.length && boundaryPrefixes[range] == prefixes[index];
+partitions[index] = isTied ? comparator.findUpperBound(boundaries, 0, keys, rows[index]) : range;
             }
         }
     }

@@ -211,11 +211,11 @@ public final class Estimator {
                         : estimateRows(relation);
             case Relation.Window window
             when window.calls().containsKey(column) ->
-                window.calls().get(column).template().getKind() == WindowCall.Kind.DENSE_RANK
-                        ? estimateGroups(
-                                window.input(),
-                                window.order().stream().map(Ordering::column).toList())
-                        : estimateRows(relation);
+                switch (window.calls().get(column).template().getKind()) {
+case DENSE_RANK -> estimateGroups(window.input(), window.order().stream().map(Ordering::column).toList());
+case NTILE -> (double) window.calls().get(column).template().getConstant();
+default -> estimateRows(relation);
+};
             case Relation.Unary unary -> estimateDistinct(unary.input(), column);
         };
     }

@@ -34,6 +34,9 @@ final class GroupingPlanner {
 
     /** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
     private static final int STATE_COST_IN_ROWS = 12;
+
+/** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
+private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
     /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
     private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
@@ -61,7 +64,7 @@ final class GroupingPlanner {
         aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
         double stateBytes = estimateStateBytes(aggregate, stateColumns);
         boolean isPartitioned =
-                !keys.isEmpty() && stateBytes > stages.getOptions().gatherBytes();
+                !keys.isEmpty() && (stateBytes > stages.getOptions().gatherBytes() || estimator.estimateRows(aggregate) > stages.getOptions().getSingleThreadRows());
         Set<Column> rowColumns = new LinkedHashSet<>(keys);
         operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
         double inputRows = estimator.estimateRows(aggregate.input());
@@ -85,7 +88,7 @@ final class GroupingPlanner {
             return states.isSingle() && !isPartitioned ? stages.materialize(states) : states;
         });
         Fragment merged = isPartitioned
-                ? stages.partitionByHash(partials, keys, stages.choosePartitionCount(exchangeBytes))
+                ? stages.partitionByHash(partials, keys, chooseMergePartitionCount(aggregate, exchangeBytes))
                 : stages.gather(partials);
         Aggregate.Builder message = encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL)
                 .clearKeyColumns()
@@ -120,8 +123,9 @@ final class GroupingPlanner {
                                     .filter(limit.createCondition())
                                     .select(branch.columns()));
         }
-        return evaluateWindow(
-                window, stages.colocate(inputs, window.partition(), estimator.estimateBytes(window.input())));
+        double bytes = estimator.estimateBytes(window.input());
+boolean isLarge = limit == null && !window.partition().isEmpty() && estimator.estimateRows(window.input()) > stages.getOptions().getSingleThreadRows();
+return evaluateWindow(window, isLarge ? stages.partitionByHash(inputs, window.partition(), stages.choosePartitionCount(bytes)) : stages.colocate(inputs, window.partition(), bytes));
     }
 
     private static Fragment filterByRank(Relation.Window window, int maximumRank, Fragment input) {
@@ -206,7 +210,12 @@ final class GroupingPlanner {
                 : Optional.empty();
     }
 
-    private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {
+    private int chooseMergePartitionCount(Relation.Aggregate aggregate, double bytes) {
+int count = stages.choosePartitionCount(bytes);
+return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile()) ? count : (int) Math.clamp(estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION, 2, count);
+}
+
+private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {
         double inputRows = estimator.estimateRows(aggregate.input());
         double partialRows =
                 Math.min(inputRows, estimator.estimateRows(aggregate) * stages.getWorkerCount() * PARTIALS_PER_WORKER);

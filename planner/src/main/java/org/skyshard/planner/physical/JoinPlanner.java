@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import org.skyshard.planner.PlannerOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,8 @@ final class JoinPlanner {
         boolean byDistance = prefersDistance(inputs);
         boolean canBroadcast = join.type() != JoinType.FULL || isSingle(inputs.left());
         double bytes = estimator.estimateBytes(join.left()) + estimator.estimateBytes(join.right());
-        if (canBroadcast && isSmall(join.right(), inputs.right())) {
+        if (!byDistance && prefersExchange(inputs)) { return List.of(joinByHash(inputs, stages.choosePartitionCount(bytes))); }
+if (canBroadcast && isSmall(join.right(), inputs.right())) {
             return joinByBroadcast(inputs, byDistance);
         }
         if (byDistance && bytes > stages.getOptions().gatherBytes()) {
@@ -88,7 +90,14 @@ final class JoinPlanner {
         return estimator.estimateBytes(join.left()) < estimator.estimateBytes(join.right());
     }
 
-    private boolean prefersDistance(JoinInputs inputs) {
+    /** One thread of every worker builds a broadcast input, which takes longer than exchanging a probe input of similar size. */
+private boolean prefersExchange(JoinInputs inputs) {
+double buildRows = estimator.estimateRows(inputs.join().right());
+return !inputs.condition().keys().isEmpty() && !isSingle(inputs.right()) && buildRows > PlannerOptions.DEFAULT.getSingleThreadRows()
+ && estimator.estimateRows(inputs.join().left()) < buildRows * stages.getCoreCount() / 2;
+}
+
+private boolean prefersDistance(JoinInputs inputs) {
         Relation.Join join = inputs.join();
         Scalar conjunct = inputs.condition().distanceConjunct();
         return conjunct != null

@@ -26,7 +26,7 @@ final class StageGraph {
     private static final int MAXIMUM_PARTITIONS_PER_CORE = 16;
 
     /** To occupy more cores, partitions shrink to this fraction of their target size. */
-    private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 16;
+    private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 64;
 
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();

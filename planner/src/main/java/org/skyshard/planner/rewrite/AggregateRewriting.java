@@ -95,7 +95,7 @@ final class AggregateRewriting {
         boolean readsDimension = !aggregate.keys().isEmpty()
                 && estimator.estimateBytes(aggregate.input()) > options.gatherBytes()
                 && aggregate.keys().stream().allMatch(key -> isReplicated(aggregate.input(), key));
-        return call.distinct() && (readsDimension || valueCount * 4 * Long.BYTES > options.gatherBytes());
+        return call.distinct() && (readsDimension || valueCount > options.getSingleThreadRows());
     }
 
     private static boolean isReplicated(Relation relation, Scalar value) {

@@ -42,7 +42,8 @@ final class PredicatePushdown {
                 Scalar condition = Simplifier.simplify(Scalars.substitute(Scalars.conjoin(conjuncts), assignments));
                 yield new Relation.Project(push(input, Scalars.getConjuncts(condition)), assignments);
             }
-            case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
+            case Relation.Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort.getColumns());
+case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
             case Relation.Join join -> pushIntoJoin(join, conjuncts);
             case Relation.Aggregate aggregate
             when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
