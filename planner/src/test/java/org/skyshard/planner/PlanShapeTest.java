@@ -77,6 +77,7 @@ class PlanShapeTest implements PlanningContext {
             Ch Ch Ch Ch Ph Ph P | HashJoin INNER | SELECT a.ra FROM object a JOIN object b ON a.ra = b.dec OR a.flux = b.radius
             C | PartialLimit 10 | SELECT TOP 10 ra FROM object WHERE flux > 1
             S | Values | SELECT COUNT(*) FROM detection
+            S | Values, 0 row(s) | SELECT TOP 0 band, COUNT(*) FROM detection GROUP BY band
             S | Scan visit | SELECT band, COUNT(*) FROM visit GROUP BY band ORDER BY 2
             C S | PartialSort | SELECT TOP 10 ra FROM object ORDER BY flux
             C S | Aggregate PARTIAL | SELECT FLOOR(LOG10(flux)), COUNT(DISTINCT flags) FROM object GROUP BY 1

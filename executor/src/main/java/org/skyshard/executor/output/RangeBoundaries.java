@@ -46,19 +46,19 @@ public final class RangeBoundaries {
     }
 
     /** A binary search without branches, which would be mispredicted half of the time. */
-private int countLesserPrefixes(long prefix) {
-int start = 0;
-for (int length = boundaryPrefixes.length; length > 0; length /= 2) {
-long boundary = boundaryPrefixes[start + (length - 1) / 2];
-long difference = boundary - prefix;
-// The sign of the difference, corrected for overflow.
-int lesserMask = (int) ((difference ^ ((boundary ^ prefix) & (difference ^ boundary))) >> 63);
-start += ((length + 1) / 2) & lesserMask;
-}
-return start;
-}
+    private int countLesserPrefixes(long prefix) {
+        int start = 0;
+        for (int length = boundaryPrefixes.length; length > 0; length /= 2) {
+            long boundary = boundaryPrefixes[start + (length - 1) / 2];
+            long difference = boundary - prefix;
+            // The sign of the difference, corrected for overflow.
+            int lesserMask = (int) ((difference ^ ((boundary ^ prefix) & (difference ^ boundary))) >> 63);
+            start += ((length + 1) / 2) & lesserMask;
+        }
+        return start;
+    }
 
-/** Sets {@code partitions[i]} to the range of the i-th selected row. */
+    /** Sets {@code partitions[i]} to the range of the i-th selected row. */
     void assignPartitions(RowBatch batch, int[] partitions) {
         Batch keys = new Batch(batch.getRowCount(), RowCopier.viewColumns(batch, keyColumns));
         int[] rows = batch.getSelection().getRows();
@@ -68,8 +68,8 @@ return start;
             SortWords.computePrefixes(keys.getColumn(0), firstKey, rows, 0, count, prefixes);
             for (int index = 0; index < count; index++) {
                 int range = countLesserPrefixes(prefixes[index]);
-boolean isTied = range < boundaryPrefixes.length && boundaryPrefixes[range] == prefixes[index];
-partitions[index] = isTied ? comparator.findUpperBound(boundaries, 0, keys, rows[index]) : range;
+                boolean isTied = range < boundaryPrefixes.length && boundaryPrefixes[range] == prefixes[index];
+                partitions[index] = isTied ? comparator.findUpperBound(boundaries, 0, keys, rows[index]) : range;
             }
         }
     }

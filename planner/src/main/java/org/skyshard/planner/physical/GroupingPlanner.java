@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import org.skyshard.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -111,7 +112,13 @@ private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
                     branches, branch -> filterByRank(window, (int) limit.maximumRank(), branch));
         } else if (ranking.isApplicable(window)) {
             return ranking.planWindow(window, branches);
-        }
+        } else if (window.partition().isEmpty() && ranking.needsLargeSort(window)) {
+// One unit evaluates the calls, and reads the sorted ranges in order.
+Fragment evaluated = evaluateWindow(window, stages.materialize(SortPlanner.sortInPlace(ranking.partitionByRange(window, window.order(), branches), window.order(), Relation.Sort.NO_LIMIT, 0)));
+PlanNode.Builder node = evaluated.node().toBuilder();
+node.getWindowBuilder().setSortedInput(true);
+return new Fragment(node.build(), evaluated.columns(), evaluated.distribution());
+}
         if (limit != null
                 && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()
                         <= MAXIMUM_RANKED_ROWS) {

@@ -50,15 +50,22 @@ final class RangeRanking {
         this.grouping = grouping;
     }
 
-    boolean isApplicable(Relation.Window window) {
-        return !window.order().isEmpty()
+    boolean needsLargeSort(Relation.Window window) {
+return !window.order().isEmpty() && estimator.estimateRows(window.input()) > MINIMUM_ROW_COUNT * stages.getOptions().getScale();
+}
+
+Fragment partitionByRange(Relation.Window window, List<Ordering> order, List<Fragment> branches) {
+return new SortPlanner(estimator, stages).partitionByRange(window.input(), order, branches, stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
+}
+
+boolean isApplicable(Relation.Window window) {
+        return needsLargeSort(window)
                 && window.calls().values().stream()
                         .allMatch(call -> switch (call.template().getKind()) {
                             case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST -> true;
                             default -> false;
                         })
-                && estimator.estimateRows(window.input())
-                        > MINIMUM_ROW_COUNT * stages.getOptions().getScale()
+                
                 && 2
                                 * estimator.estimateGroups(window.input(), window.partition())
                                 * stages.getOptions().getScale()
@@ -74,12 +81,7 @@ final class RangeRanking {
                 order.add(key);
             }
         }
-        Fragment ranges = new SortPlanner(estimator, stages)
-                .partitionByRange(
-                        window.input(),
-                        order,
-                        branches,
-                        stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
+        Fragment ranges = partitionByRange(window, order, branches);
         Map<Column, WindowFunction> localCalls = new LinkedHashMap<>();
         Map<Column, Scalar> results = Relations.createIdentity(window.input().getColumns());
         window.calls().forEach((column, call) -> {

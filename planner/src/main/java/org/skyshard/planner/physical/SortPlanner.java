@@ -86,7 +86,7 @@ final class SortPlanner {
                 .select(keys);
     }
 
-    private static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
+    static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
         PlanNode.Builder node = input.createParent();
         if (order.isEmpty()) {
             Limit.Builder message = Limit.newBuilder().setOffset(offset);
