@@ -27,9 +27,11 @@ public record PlannerOptions(
     }
 
     /** Returns the most groups or distinct values that one thread hashes, or rows that it sorts for a window. */
-public double getSingleThreadRows() { return gatherBytes / 256.0; }
+    public double getSingleThreadRows() {
+        return gatherBytes / 256.0;
+    }
 
-/** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
+    /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {
         double scale = (double) bytes / DEFAULT.gatherBytes;
         return new PlannerOptions(

@@ -5,7 +5,6 @@ import java.util.List;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
-import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
@@ -212,10 +211,13 @@ public final class Estimator {
             case Relation.Window window
             when window.calls().containsKey(column) ->
                 switch (window.calls().get(column).template().getKind()) {
-case DENSE_RANK -> estimateGroups(window.input(), window.order().stream().map(Ordering::column).toList());
-case NTILE -> (double) window.calls().get(column).template().getConstant();
-default -> estimateRows(relation);
-};
+                    case DENSE_RANK ->
+                        estimateGroups(
+                                window.input(),
+                                window.order().stream().map(Ordering::column).toList());
+                    case NTILE -> (double) window.calls().get(column).template().getConstant();
+                    default -> estimateRows(relation);
+                };
             case Relation.Unary unary -> estimateDistinct(unary.input(), column);
         };
     }

@@ -1,6 +1,5 @@
 package org.skyshard.planner.physical;
 
-import org.skyshard.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.RankFilter;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Window;
@@ -36,8 +36,8 @@ final class GroupingPlanner {
     /** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
     private static final int STATE_COST_IN_ROWS = 12;
 
-/** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
-private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
+    /** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
+    private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
     /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
     private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
@@ -64,8 +64,10 @@ private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
         List<Column> stateColumns = new ArrayList<>(keys);
         aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
         double stateBytes = estimateStateBytes(aggregate, stateColumns);
-        boolean isPartitioned =
-                !keys.isEmpty() && (stateBytes > stages.getOptions().gatherBytes() || estimator.estimateRows(aggregate) > stages.getOptions().getSingleThreadRows());
+        boolean isPartitioned = !keys.isEmpty()
+                && (stateBytes > stages.getOptions().gatherBytes()
+                        || estimator.estimateRows(aggregate)
+                                > stages.getOptions().getSingleThreadRows());
         Set<Column> rowColumns = new LinkedHashSet<>(keys);
         operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
         double inputRows = estimator.estimateRows(aggregate.input());
@@ -113,12 +115,18 @@ private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
         } else if (ranking.isApplicable(window)) {
             return ranking.planWindow(window, branches);
         } else if (window.partition().isEmpty() && ranking.needsLargeSort(window)) {
-// One unit evaluates the calls, and reads the sorted ranges in order.
-Fragment evaluated = evaluateWindow(window, stages.materialize(SortPlanner.sortInPlace(ranking.partitionByRange(window, window.order(), branches), window.order(), Relation.Sort.NO_LIMIT, 0)));
-PlanNode.Builder node = evaluated.node().toBuilder();
-node.getWindowBuilder().setSortedInput(true);
-return new Fragment(node.build(), evaluated.columns(), evaluated.distribution());
-}
+            // One unit evaluates the calls, and reads the sorted ranges in order.
+            Fragment evaluated = evaluateWindow(
+                    window,
+                    stages.materialize(SortPlanner.sortInPlace(
+                            ranking.partitionByRange(window, window.order(), branches),
+                            window.order(),
+                            Relation.Sort.NO_LIMIT,
+                            0)));
+            PlanNode.Builder node = evaluated.node().toBuilder();
+            node.getWindowBuilder().setSortedInput(true);
+            return new Fragment(node.build(), evaluated.columns(), evaluated.distribution());
+        }
         if (limit != null
                 && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()
                         <= MAXIMUM_RANKED_ROWS) {
@@ -131,8 +139,14 @@ return new Fragment(node.build(), evaluated.columns(), evaluated.distribution())
                                     .select(branch.columns()));
         }
         double bytes = estimator.estimateBytes(window.input());
-boolean isLarge = limit == null && !window.partition().isEmpty() && estimator.estimateRows(window.input()) > stages.getOptions().getSingleThreadRows();
-return evaluateWindow(window, isLarge ? stages.partitionByHash(inputs, window.partition(), stages.choosePartitionCount(bytes)) : stages.colocate(inputs, window.partition(), bytes));
+        boolean isLarge = limit == null
+                && !window.partition().isEmpty()
+                && estimator.estimateRows(window.input()) > stages.getOptions().getSingleThreadRows();
+        return evaluateWindow(
+                window,
+                isLarge
+                        ? stages.partitionByHash(inputs, window.partition(), stages.choosePartitionCount(bytes))
+                        : stages.colocate(inputs, window.partition(), bytes));
     }
 
     private static Fragment filterByRank(Relation.Window window, int maximumRank, Fragment input) {
@@ -218,11 +232,13 @@ return evaluateWindow(window, isLarge ? stages.partitionByHash(inputs, window.pa
     }
 
     private int chooseMergePartitionCount(Relation.Aggregate aggregate, double bytes) {
-int count = stages.choosePartitionCount(bytes);
-return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile()) ? count : (int) Math.clamp(estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION, 2, count);
-}
+        int count = stages.choosePartitionCount(bytes);
+        return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile())
+                ? count
+                : (int) Math.clamp(estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION, 2, count);
+    }
 
-private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {
+    private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {
         double inputRows = estimator.estimateRows(aggregate.input());
         double partialRows =
                 Math.min(inputRows, estimator.estimateRows(aggregate) * stages.getWorkerCount() * PARTIALS_PER_WORKER);

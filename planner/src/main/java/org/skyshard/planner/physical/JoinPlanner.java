@@ -1,6 +1,5 @@
 package org.skyshard.planner.physical;
 
-import org.skyshard.planner.PlannerOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.skyshard.plan.CellExpand;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.PlannerOptions;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -57,8 +57,10 @@ final class JoinPlanner {
         boolean byDistance = prefersDistance(inputs);
         boolean canBroadcast = join.type() != JoinType.FULL || isSingle(inputs.left());
         double bytes = estimator.estimateBytes(join.left()) + estimator.estimateBytes(join.right());
-        if (!byDistance && prefersExchange(inputs)) { return List.of(joinByHash(inputs, stages.choosePartitionCount(bytes))); }
-if (canBroadcast && isSmall(join.right(), inputs.right())) {
+        if (!byDistance && prefersExchange(inputs)) {
+            return List.of(joinByHash(inputs, stages.choosePartitionCount(bytes)));
+        }
+        if (canBroadcast && isSmall(join.right(), inputs.right())) {
             return joinByBroadcast(inputs, byDistance);
         }
         if (byDistance && bytes > stages.getOptions().gatherBytes()) {
@@ -91,13 +93,15 @@ if (canBroadcast && isSmall(join.right(), inputs.right())) {
     }
 
     /** One thread of every worker builds a broadcast input, which takes longer than exchanging a probe input of similar size. */
-private boolean prefersExchange(JoinInputs inputs) {
-double buildRows = estimator.estimateRows(inputs.join().right());
-return !inputs.condition().keys().isEmpty() && !isSingle(inputs.right()) && buildRows > PlannerOptions.DEFAULT.getSingleThreadRows()
- && estimator.estimateRows(inputs.join().left()) < buildRows * stages.getCoreCount() / 2;
-}
+    private boolean prefersExchange(JoinInputs inputs) {
+        double buildRows = estimator.estimateRows(inputs.join().right());
+        return !inputs.condition().keys().isEmpty()
+                && !isSingle(inputs.right())
+                && buildRows > PlannerOptions.DEFAULT.getSingleThreadRows()
+                && estimator.estimateRows(inputs.join().left()) < buildRows * stages.getCoreCount() / 2;
+    }
 
-private boolean prefersDistance(JoinInputs inputs) {
+    private boolean prefersDistance(JoinInputs inputs) {
         Relation.Join join = inputs.join();
         Scalar conjunct = inputs.condition().distanceConjunct();
         return conjunct != null

@@ -51,21 +51,27 @@ final class RangeRanking {
     }
 
     boolean needsLargeSort(Relation.Window window) {
-return !window.order().isEmpty() && estimator.estimateRows(window.input()) > MINIMUM_ROW_COUNT * stages.getOptions().getScale();
-}
+        return !window.order().isEmpty()
+                && estimator.estimateRows(window.input())
+                        > MINIMUM_ROW_COUNT * stages.getOptions().getScale();
+    }
 
-Fragment partitionByRange(Relation.Window window, List<Ordering> order, List<Fragment> branches) {
-return new SortPlanner(estimator, stages).partitionByRange(window.input(), order, branches, stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
-}
+    Fragment partitionByRange(Relation.Window window, List<Ordering> order, List<Fragment> branches) {
+        return new SortPlanner(estimator, stages)
+                .partitionByRange(
+                        window.input(),
+                        order,
+                        branches,
+                        stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
+    }
 
-boolean isApplicable(Relation.Window window) {
+    boolean isApplicable(Relation.Window window) {
         return needsLargeSort(window)
                 && window.calls().values().stream()
                         .allMatch(call -> switch (call.template().getKind()) {
                             case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST -> true;
                             default -> false;
                         })
-                
                 && 2
                                 * estimator.estimateGroups(window.input(), window.partition())
                                 * stages.getOptions().getScale()

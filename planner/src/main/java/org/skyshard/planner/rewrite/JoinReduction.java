@@ -50,8 +50,8 @@ final class JoinReduction {
         if (!ChunkLocality.scansChunks(join.right()) || ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)) {
             return join;
         }
-        
-Relation right = join.right();
+
+        Relation right = join.right();
         if (join.type() != JoinType.LEFT
                 && !right.getColumns().isEmpty()
                 && estimator.estimateGroups(right, right.getColumns())
@@ -63,8 +63,13 @@ Relation right = join.right();
                 estimator.estimateRows(join.left()) * estimator.estimateSelectivity(join, join.condition())
                         <= MAXIMUM_FRACTION;
         // Exchanging inputs of similar size costs less than the single-threaded steps of a reduction.
-boolean hasSimilarSizes = !condition.keys().isEmpty() && ChunkLocality.scansChunks(join.left()) && estimator.estimateRows(join.left()) > Math.max(PlannerOptions.DEFAULT.getSingleThreadRows(), MAXIMUM_FRACTION * estimator.estimateRows(right));
-if (hasSimilarSizes || !isSmall(join.left()) || (isSmall(right) && !isSelective)) {
+        boolean hasSimilarSizes = !condition.keys().isEmpty()
+                && ChunkLocality.scansChunks(join.left())
+                && estimator.estimateRows(join.left())
+                        > Math.max(
+                                PlannerOptions.DEFAULT.getSingleThreadRows(),
+                                MAXIMUM_FRACTION * estimator.estimateRows(right));
+        if (hasSimilarSizes || !isSmall(join.left()) || (isSmall(right) && !isSelective)) {
             return right == join.right() ? join : new Relation.Join(join.type(), join.left(), right, join.condition());
         }
         Relation left = evaluateOnce(join.left());

@@ -43,7 +43,7 @@ final class PredicatePushdown {
                 yield new Relation.Project(push(input, Scalars.getConjuncts(condition)), assignments);
             }
             case Relation.Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort.getColumns());
-case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
+            case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
             case Relation.Join join -> pushIntoJoin(join, conjuncts);
             case Relation.Aggregate aggregate
             when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
