@@ -31,3 +31,4 @@ SELECT object_id FROM object QUALIFY DENSE_RANK() OVER (PARTITION BY class ORDER
 SELECT detection_id FROM detection QUALIFY RANK() OVER (PARTITION BY visit_id ORDER BY band, flux) <= 2
 SELECT object_id, flux - AVG(flux) OVER w, COUNT(DISTINCT tract) OVER w FROM object WINDOW w AS (PARTITION BY class)
 SELECT detection_id, LAG(flux, 3) OVER w, SUM(flux) OVER w, DENSE_RANK() OVER (ORDER BY visit_id) FROM detection WINDOW w AS (ORDER BY mjd DESC)
+SELECT object_id, LAG(ra) OVER (ORDER BY object_id, object_id DESC) FROM object

@@ -41,25 +41,11 @@ final class BytesExtremumAccumulator implements Accumulator {
     public void addRows(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         ColumnVector column = arguments.getFirst();
-        rows.excludeNulls(column, valid);
-        if (column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
-            long[] entryPrefixes = dictionary.size() <= rows.getCount() ? lease.takeLongs(dictionary.size()) : null;
-            for (int code = 0; entryPrefixes != null && code < dictionary.size(); code++) {
-                entryPrefixes[code] = computePrefix(dictionary, code);
-            }
-            int[] indexes = rows.getRows();
-            grouping.visitPositions((group, position) -> {
-                if (Bitmaps.isSet(valid, position)) {
-                    int code = codes[indexes[position]];
-                    long prefix = entryPrefixes == null ? computePrefix(dictionary, code) : entryPrefixes[code];
-                    if (prefix > prefixes[group]
-                            || (prefix == prefixes[group] && dictionary.getLength(code) >= PREFIX_BYTES)) {
-                        addEntry(group, dictionary, code);
-                    }
-                }
-            });
+        if (column instanceof BytesColumn strings) {
+            addStrings(strings, rows, grouping, valid, lease);
             return;
         }
+        rows.excludeNulls(column, valid);
         grouping.visitPositions((group, position) -> {
             if (Bitmaps.isSet(valid, position)) {
                 addValue(group, OrderedBytes.encodeValue(column, rows.getRow(position)));
@@ -105,6 +91,41 @@ final class BytesExtremumAccumulator implements Accumulator {
         return 16L * extrema.length + valueBytes;
     }
 
+    private void addStrings(BytesColumn column, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        BytesDictionary dictionary = column.dictionary();
+        int count = rows.getCount();
+        int[] codes = rows.gatherValues(column.codes(), lease.takeInts(count));
+        // The least prefix of an extremum that each value cannot replace.
+        long[] bounds = lease.takeLongs(count);
+        if (dictionary.size() < count) {
+            long[] entryBounds = lease.takeLongs(dictionary.size() + 1);
+            for (int code = BytesColumn.NULL_CODE; code < dictionary.size(); code++) {
+                entryBounds[code + 1] = computeBound(dictionary, code);
+            }
+            for (int i = 0; i < count; i++) {
+                bounds[i] = entryBounds[codes[i] + 1];
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                bounds[i] = computeBound(dictionary, codes[i]);
+            }
+        }
+        long[] groupPrefixes = prefixes;
+        grouping.visitPositions((group, position) -> {
+            if (bounds[position] > groupPrefixes[group] && Bitmaps.isSet(valid, position)) {
+                addEntry(group, dictionary, codes[position]);
+            }
+        });
+    }
+
+    private long computeBound(BytesDictionary dictionary, int code) {
+        if (code == BytesColumn.NULL_CODE) {
+            return Long.MIN_VALUE;
+        }
+        int length = dictionary.getLength(code);
+        return computePrefix(dictionary.data(), dictionary.offsets()[code], length) + (length < PREFIX_BYTES ? 0 : 1);
+    }
+
     private void addEntry(int group, BytesDictionary dictionary, int code) {
         byte[] current = extrema[group];
         int start = dictionary.offsets()[code];
@@ -113,10 +134,6 @@ final class BytesExtremumAccumulator implements Accumulator {
                 || Arrays.compareUnsigned(dictionary.data(), start, end, current, 0, current.length) * direction > 0) {
             addValue(group, Arrays.copyOfRange(dictionary.data(), start, end));
         }
-    }
-
-    private long computePrefix(BytesDictionary dictionary, int code) {
-        return computePrefix(dictionary.data(), dictionary.offsets()[code], dictionary.getLength(code));
     }
 
     /** Returns the first bytes and then their count, as a number that is greater for a more extreme value. */

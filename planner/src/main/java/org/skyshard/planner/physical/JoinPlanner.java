@@ -96,6 +96,7 @@ final class JoinPlanner {
     private boolean prefersExchange(JoinInputs inputs) {
         double buildRows = estimator.estimateRows(inputs.join().right());
         return !inputs.condition().keys().isEmpty()
+                && !isSingle(inputs.left())
                 && !isSingle(inputs.right())
                 && buildRows > PlannerOptions.DEFAULT.getSingleThreadRows()
                 && estimator.estimateRows(inputs.join().left()) < buildRows * stages.getCoreCount() / 2;

@@ -80,13 +80,8 @@ final class RangeRanking {
 
     Fragment planWindow(Relation.Window window, List<Fragment> branches) {
         List<Column> keys = window.partition().stream().distinct().toList();
-        List<Ordering> order =
-                new ArrayList<>(keys.stream().map(Ordering::createAscending).toList());
-        for (Ordering key : window.order()) {
-            if (order.stream().noneMatch(previous -> previous.column() == key.column())) {
-                order.add(key);
-            }
-        }
+        List<Ordering> order = Relations.concatenate(
+                keys.stream().map(Ordering::createAscending).toList(), window.order());
         Fragment ranges = partitionByRange(window, order, branches);
         Map<Column, WindowFunction> localCalls = new LinkedHashMap<>();
         Map<Column, Scalar> results = Relations.createIdentity(window.input().getColumns());

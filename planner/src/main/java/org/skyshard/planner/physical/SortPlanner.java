@@ -1,7 +1,9 @@
 package org.skyshard.planner.physical;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.skyshard.plan.Limit;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Sort;
@@ -48,7 +50,10 @@ final class SortPlanner {
                 : sorted;
     }
 
-    Fragment partitionByRange(Relation input, List<Ordering> order, List<Fragment> branches, int partitionCount) {
+    Fragment partitionByRange(Relation input, List<Ordering> keys, List<Fragment> branches, int partitionCount) {
+        Set<Column> columns = new HashSet<>();
+        List<Ordering> order =
+                keys.stream().filter(key -> columns.add(key.column())).toList();
         return stages.partitionByRange(
                 branches, order, sampleKeys(input, order, branches, partitionCount), partitionCount);
     }

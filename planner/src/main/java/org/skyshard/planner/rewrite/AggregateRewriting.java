@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.JoinType;
@@ -59,6 +60,18 @@ final class AggregateRewriting {
                                 hasLargeDistinctState(aggregate, call) ? call.arguments() : List.of(),
                                 _ -> new LinkedHashMap<>())
                         .put(column, call));
+        // The extrema of a replicated table's columns cost nothing for each row in an inner GROUP BY on its key.
+        Map<Column, Aggregation> plainCalls = callsByArguments.getOrDefault(List.of(), new LinkedHashMap<>());
+        callsByArguments.forEach((arguments, calls) -> {
+            for (Column column : arguments.isEmpty() ? List.<Column>of() : List.copyOf(plainCalls.keySet())) {
+                Aggregation call = Objects.requireNonNull(plainCalls.get(column));
+                if (call.isExtremum() && isReplicated(input, call.arguments().getFirst())) {
+                    calls.put(column, call);
+                    plainCalls.remove(column);
+                }
+            }
+        });
+        callsByArguments.values().removeIf(Map::isEmpty);
         Relation source = callsByArguments.size() > 1 ? Determinism.makeRepeatable(input) : input;
         List<Relation> parts = new ArrayList<>();
         callsByArguments.forEach((arguments, calls) -> parts.add(refinePercentiles(
@@ -112,12 +125,17 @@ final class AggregateRewriting {
             Relation input, List<Column> keys, List<Scalar> arguments, Map<Column, Aggregation> calls) {
         Map<Column, Scalar> assignments = new LinkedHashMap<>();
         arguments.forEach(argument -> assignments.put(new Column(argument.type()), argument));
-        Map<Column, Aggregation> filters = new LinkedHashMap<>();
+        Map<Column, Aggregation> innerCalls = new LinkedHashMap<>();
         Map<Column, Aggregation> outerCalls = Relations.mapValues(calls, call -> {
+            if (call.isExtremum()) {
+                Column extremum = new Column(call.type());
+                innerCalls.put(extremum, call);
+                return Aggregation.of(call.function(), call.type(), extremum);
+            }
             Scalar filter = call.filter();
             if (!filter.equals(Constant.TRUE)) {
                 Column anyPassed = new Column(ValueType.BOOLEAN);
-                filters.put(anyPassed, Aggregation.of(AggregateFunction.BOOL_OR, ValueType.BOOLEAN, filter));
+                innerCalls.put(anyPassed, Aggregation.of(AggregateFunction.BOOL_OR, ValueType.BOOLEAN, filter));
                 filter = anyPassed;
             }
             return new Aggregation(
@@ -130,7 +148,7 @@ final class AggregateRewriting {
                     call.descending());
         });
         Relation values = new Relation.Aggregate(
-                Relations.extend(input, assignments), Relations.concatenate(keys, assignments.keySet()), filters);
+                Relations.extend(input, assignments), Relations.concatenate(keys, assignments.keySet()), innerCalls);
         return new Relation.Aggregate(values, keys, outerCalls);
     }
 

@@ -54,6 +54,18 @@ final class AggregateGenerator {
         return generator.subqueries.runWithoutSubqueries(() -> generateWindowCall(choices.fork(), scope));
     }
 
+    /** {@code scope} has a unique key of one term. */
+    Term generateRank(Choices choices, Scope scope) {
+        List<Term> keys = generateKeys(choices, scope, choices.pickIndex(3));
+        String over = " OVER (" + (keys.isEmpty() ? "" : "PARTITION BY " + QueryGenerator.joinTerms(keys))
+                + " ORDER BY " + expressions.generateKey(choices, scope, 1) + generateDirection(choices);
+        return createRank(choices.pickText(
+                        "RANK()" + over,
+                        "DENSE_RANK()" + over,
+                        "ROW_NUMBER()" + over + ", " + scope.uniqueKey().getFirst())
+                + ")");
+    }
+
     /** Returns " ASC" or " DESC" and the position of NULLs, which the reference always needs. */
     static String generateDirection(Choices choices) {
         return choices.pickText("", " DESC", " ASC")

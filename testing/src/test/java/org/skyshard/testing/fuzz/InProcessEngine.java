@@ -18,8 +18,10 @@ final class InProcessEngine implements FuzzEngine {
 
     private final InMemoryRelease release;
     private final boolean uploadsTargets;
+    private final PlanFeatures features;
 
-    InProcessEngine(FuzzCatalog catalog, long seed) {
+    InProcessEngine(FuzzCatalog catalog, long seed, PlanFeatures features) {
+        this.features = features;
         uploadsTargets = seed % 3 == 0;
         List<InMemoryRelease.Table> tables =
                 catalog.getTables().stream().map(this::convertTable).toList();
@@ -35,6 +37,7 @@ final class InProcessEngine implements FuzzEngine {
                         uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql,
                         release.createPlanningContext(1 + random.nextInt(3)))
                 .plan();
+        features.addPlan(plan);
         return PlanRunner.execute(release, plan, random.nextLong(), random.nextInt(5) == 0 ? 100_000 : 1 << 28);
     }
 

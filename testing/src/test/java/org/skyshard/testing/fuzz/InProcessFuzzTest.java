@@ -1,15 +1,20 @@
 package org.skyshard.testing.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** A short run by default; {@link FuzzOptions} lists the system properties that lengthen it. */
 class InProcessFuzzTest {
     @Test
     void answersGeneratedQueriesLikeOneDatabase() throws Exception {
+        PlanFeatures features = new PlanFeatures();
         new Fuzzer(
                         FuzzOptions.readProperties(3, 250),
-                        (catalog, _, seed) -> new InProcessEngine(catalog, seed),
+                        (catalog, _, seed) -> new InProcessEngine(catalog, seed, features),
                         System.out)
                 .verifyRounds();
+        System.out.println("plans by strategy: " + features.getCounts());
+        assertThat(features.getCounts()).doesNotContainValue(0);
     }
 }

@@ -81,6 +81,17 @@ final class QueryGenerator {
         return new Query("(" + sql + ")", query.outputs(), query.uniqueKey(), rowCount);
     }
 
+    /** Returns a parenthesized query with the table's first columns and a rank, which an enclosing query often limits. */
+    Query generateRankedQuery(Choices choices, RelationGenerator.Source table) {
+        List<Term> outputs = new ArrayList<>(table.scope().terms().subList(0, 5));
+        outputs.add(subqueries.runWithoutSubqueries(() -> aggregates.generateRank(choices.fork(), table.scope())));
+        return new Query(
+                "(" + new Select(table.scope(), outputs, false, " FROM " + table.sql()).render("", "") + ")",
+                outputs,
+                List.of(0),
+                table.scope().rowCount());
+    }
+
     private GeneratedQuery generateStatement(Choices choices) {
         String with = generateCommonTables(choices.fork());
         int depth = choices.pickIndex(3);

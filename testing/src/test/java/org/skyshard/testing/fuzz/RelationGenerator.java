@@ -102,6 +102,10 @@ final class RelationGenerator {
     Source generateItem(Choices parent, int depth) {
         Choices choices = parent.fork();
         int alternative = choices.pickIndex(20);
+        if (alternative == 2 && choices.pickChance(60)) {
+            Source table = generateTable(choices, choices.pickElement(generator.catalog.getTables()));
+            return createDerivedTable(generator.generateRankedQuery(choices, table));
+        }
         if (alternative >= 12 && depth > 0) {
             return createDerivedTable(generator.generateNestedQuery(choices, depth - 1));
         }

@@ -1,0 +1,42 @@
+package org.skyshard.testing.fuzz;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stages;
+import org.skyshard.plan.WindowCall;
+
+/** Counts the plans that use each optional strategy, so that a run shows which ones it has tested. Thread-safe. */
+final class PlanFeatures {
+    private static final Map<String, Predicate<PlanNode>> FEATURES = Map.of(
+            "dependent column",
+                    node -> node.getAggregate().getCallsList().stream().anyMatch(AggregateCall::getConstantInGroup),
+            "numbered dimension",
+                    node -> node.hasJoin()
+                            && Stages.streamNodes(node.getInputs(1)).anyMatch(PlanFeatures::isDenseRank),
+            "range ranking", node -> node.getValues().getUnitIndex(),
+            "rank filter", PlanNode::hasRankFilter,
+            "sorted window input", node -> node.getWindow().getSortedInput(),
+            "unaggregated exchange", node -> node.getAggregate().hasPartialGroupLimit());
+
+    private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+
+    void addPlan(QueryPlan plan) {
+        List<PlanNode> nodes = plan.getStagesList().stream()
+                .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
+                .toList();
+        FEATURES.forEach((name, test) -> counts.merge(name, nodes.stream().anyMatch(test) ? 1 : 0, Integer::sum));
+    }
+
+    Map<String, Integer> getCounts() {
+        return counts;
+    }
+
+    private static boolean isDenseRank(PlanNode node) {
+        return node.getWindow().getCallsList().stream().anyMatch(call -> call.getKind() == WindowCall.Kind.DENSE_RANK);
+    }
+}
