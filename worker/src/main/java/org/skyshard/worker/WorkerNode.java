@@ -13,11 +13,10 @@ import org.skyshard.ingest.IngestService;
 import org.skyshard.worker.convoy.ConvoyCounters;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 import org.skyshard.worker.convoy.ConvoySettings;
+import org.skyshard.worker.schedule.ScheduleLimits;
 
 /** Assembles a worker's services. */
 public final class WorkerNode implements AutoCloseable {
-    private static final int READS_PER_DISK = 8;
-
     private final NodeRuntime runtime;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
@@ -34,12 +33,13 @@ public final class WorkerNode implements AutoCloseable {
         this.runtime = runtime;
         this.storage = new WorkerStorage(runtime);
         long heapBytes = configuration.memoryBytes();
+        int diskCount = runtime.getFileStore().getDiskCount();
+        long bufferBytes = Math.min(heapBytes / 4, diskCount * (128L << 20) + heapBytes / 16);
         ConvoySettings settings = new ConvoySettings(
-                configuration.settings().getInt("scan.threads", configuration.coreCount()),
-                READS_PER_DISK * runtime.getFileStore().getDiskCount(),
-                configuration
-                        .settings()
-                        .getBytes("scan.read_ahead", Math.min(heapBytes / 4, (128 << 20) + heapBytes / 16)),
+                new ScheduleLimits(
+                        configuration.settings().getInt("scan.threads", configuration.coreCount()),
+                        diskCount,
+                        configuration.settings().getBytes("scan.read_ahead", bufferBytes)),
                 configuration.settings().getBoolean("scan.sharing", true),
                 configuration.settings().getBoolean("scan.idle_priority", false));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);

@@ -18,13 +18,11 @@ import org.skyshard.executor.Fragment;
 import org.skyshard.executor.SharedScan;
 import org.skyshard.storage.ChunkScan.ScanSegment;
 import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.ScanSizes;
 import org.skyshard.storage.ScanStore;
 import org.skyshard.worker.convoy.StepDispatcher.Work;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ConvoyPolicy;
 import org.skyshard.worker.schedule.ScanSchedule;
-import org.skyshard.worker.schedule.ScheduleLimits;
 import org.skyshard.worker.schedule.Segment;
 import org.skyshard.worker.schedule.Step;
 import org.skyshard.worker.schedule.Visit;
@@ -51,10 +49,7 @@ public final class ConvoyScheduler implements AutoCloseable {
         this.settings = settings;
         this.counters = counters;
         SchedulerLock lock = new SchedulerLock();
-        schedule = new ScanSchedule(
-                new ScheduleLimits(settings.threadCount(), settings.readCount(), settings.bufferBytes()),
-                ConvoyPolicy.DEFAULT,
-                lock::getAcquisitionNanos);
+        schedule = new ScanSchedule(settings.limits(), ConvoyPolicy.DEFAULT, lock::getAcquisitionNanos);
         dispatcher = new StepDispatcher(schedule, lock, settings, this::createWork);
         dispatcher.startThreads();
     }
@@ -67,7 +62,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     public void attach(RunningTask running, Fragment fragment, ReleaseManifest manifest, boolean expensive) {
         ReleaseReader reader = new ReleaseReader(
                 store,
-                new ScanSizes(settings.bufferBytes(), settings.threadCount()),
+                settings.limits().getScanSizes(),
                 manifest,
                 running.getStage().getSliceTable());
         ScanTask task = new ScanTask(running, fragment, reader, schedule.getConvoys(), expensive, settings.sharing());
@@ -157,7 +152,9 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private Work createOpenWork(Visit visit) {
         VisitRun run = new VisitRun(
-                visit, sharedScans.computeIfAbsent(visit.getKey(), _ -> new SharedScan[settings.threadCount()]));
+                visit,
+                sharedScans.computeIfAbsent(
+                        visit.getKey(), _ -> new SharedScan[settings.limits().threadCount()]));
         runs.put(visit, run);
         run.riders.forEach(rider -> detachIfStarted(rider.getTask()));
         return _ -> performStep(visit, run, () -> schedule.finishOpen(visit, new long[0]), () -> {

@@ -44,7 +44,7 @@ final class StepDispatcher implements AutoCloseable {
         this.schedule = schedule;
         this.settings = settings;
         this.workFactory = workFactory;
-        int diskThreadCount = 2 * settings.readCount() + 2;
+        int diskThreadCount = 2 * settings.limits().getReadCount() + 2;
         diskThreads = new ThreadPoolExecutor(
                 diskThreadCount,
                 diskThreadCount,
@@ -65,7 +65,7 @@ final class StepDispatcher implements AutoCloseable {
     void startThreads() {
         // A thread inherits the operating-system priority of its creator, so no scan thread may create these.
         diskThreads.prestartAllCoreThreads();
-        for (int i = 0; i < 2 * settings.threadCount(); i++) {
+        for (int i = 0; i < 2 * settings.limits().threadCount(); i++) {
             int index = i;
             scanThreads.execute(
                     () -> EssentialThreadError.runEssential(() -> runScanThread(index / 2, index % 2 == 1)));

@@ -1,9 +1,12 @@
 package org.skyshard.worker.schedule;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether another visit or segment may begin: the disk must be about to need it, and its buffers must fit. */
 final class ReadAhead {
+    private static final int QUEUED_READS_PER_VISIT = 2 * ScheduleLimits.READS_PER_VISIT;
+
     private final ScheduleLimits limits;
     private final List<Visit> visits;
     private long bufferBytes;
@@ -45,23 +48,32 @@ final class ReadAhead {
      * visit's riders are fixed when it opens. Reads that more urgent visits have yet to plan do not count: the disk would
      * be idle until they are. Nor do reads of the other size, since {@link ReadOrder} runs both together.
      *
-     * @param opensVisit whether the reads would also follow the segments that open visits have not begun
+     * @param planned the visit whose next segment has the reads, or null for the convoy's next visit
      */
-    boolean needsReads(double priority, boolean smallReads, boolean opensVisit) {
+    boolean needsReads(Convoy convoy, @Nullable Visit planned, double priority) {
+        if (planned != null && planned.queuedReadCount >= QUEUED_READS_PER_VISIT) {
+            return false;
+        }
+        boolean smallReads = planned == null ? convoy.smallReads : planned.smallReads;
         long readCount = 0;
         for (Visit visit : visits) {
-            if (Priorities.preempts(priority, visit.priority) || visit.smallReads != smallReads) {
-                continue;
-            }
-            readCount += visit.queuedReadCount;
-            if (!Priorities.preempts(visit.priority, priority)
-                    && !visit.convoy.isCached()
-                    && visit.convoy.needsSegments()
-                    && (!visit.canPlanSegment() || !visit.getKey().expensive() || hasBuffers(visit))) {
-                readCount += visit.planning ? visit.estimatedReadsPerSegment : 0;
-                readCount += opensVisit ? visit.estimateLaterReadCount() : 0;
+            if (!Priorities.preempts(priority, visit.priority) && visit.smallReads == smallReads) {
+                long unplannedCount = Priorities.preempts(visit.priority, priority)
+                        ? 0
+                        : estimateUnplannedReads(visit, planned == null);
+                readCount += Math.min(QUEUED_READS_PER_VISIT, visit.queuedReadCount + unplannedCount);
             }
         }
-        return readCount < 2L * limits.readCount();
+        return readCount < 2L * limits.getReadCount();
+    }
+
+    private long estimateUnplannedReads(Visit visit, boolean includesLaterSegments) {
+        if (visit.convoy.isCached()
+                || !visit.convoy.needsSegments()
+                || visit.canPlanSegment() && visit.getKey().expensive() && !hasBuffers(visit)) {
+            return 0;
+        }
+        return (visit.planning ? visit.estimatedReadsPerSegment : 0)
+                + (includesLaterSegments ? visit.estimateLaterReadCount() : 0);
     }
 }

@@ -39,6 +39,10 @@ final class ReadOrder {
 
     private static @Nullable Visit findMostUrgent(List<Visit> visits, boolean smallReads) {
         return Priorities.selectFirst(
-                visits, visit -> visit.queuedReadCount > 0 && visit.smallReads == smallReads, visit -> visit.priority);
+                visits,
+                visit -> visit.queuedReadCount > 0
+                        && visit.runningReadCount < ScheduleLimits.READS_PER_VISIT
+                        && visit.smallReads == smallReads,
+                visit -> visit.priority);
     }
 }

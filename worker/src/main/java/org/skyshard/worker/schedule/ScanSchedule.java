@@ -113,8 +113,8 @@ public final class ScanSchedule {
             visits.forEach(visit -> visit.priority = policy.computePriority(visit.proposal, disk, nanos));
             convoys.getAll().forEach(convoy -> convoy.proposal = null);
         }
-        Step read = disk.getRunningReadCount() < limits.readCount() ? pollRead(nanos) : null;
-        return read != null || preparingStepCount >= limits.readCount() ? read : pollPreparation(nanos);
+        Step read = disk.getRunningReadCount() < limits.getReadCount() ? pollRead(nanos) : null;
+        return read != null || preparingStepCount >= limits.getReadCount() ? read : pollPreparation(nanos);
     }
 
     /** Returns whether {@link #pollScanStep} would return a step. */
@@ -169,6 +169,7 @@ public final class ScanSchedule {
     }
 
     public void finishRead(Segment segment, long byteCount) {
+        segment.visit.runningReadCount--;
         disk.finishRead(byteCount, clock.getAsLong());
         finishStep(segment);
     }
@@ -210,6 +211,7 @@ public final class ScanSchedule {
                 .findFirst()
                 .orElseThrow();
         visit.queuedReadCount--;
+        visit.runningReadCount++;
         segment.runningStepCount++;
         disk.beginRead(nanos);
         return new Step.Read(segment, segment.startedReadCount++);
@@ -224,10 +226,7 @@ public final class ScanSchedule {
                 return null;
             }
             Visit visit = candidate.visit;
-            if (readAhead.needsReads(
-                    candidate.priority,
-                    visit == null ? candidate.convoy.smallReads : visit.smallReads,
-                    visit == null)) {
+            if (readAhead.needsReads(candidate.convoy, visit, candidate.priority)) {
                 if (visit == null) {
                     return beginVisit(candidate.convoy);
                 }

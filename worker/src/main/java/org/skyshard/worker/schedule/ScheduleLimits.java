@@ -1,10 +1,24 @@
 package org.skyshard.worker.schedule;
 
+import org.skyshard.storage.ScanSizes;
+
 /**
  * The resources that a {@link ScanSchedule} divides.
  *
  * @param threadCount the scan threads, in each of the two sets
- * @param readCount the reads that may run at once. As many Open and Plan steps may run beside them.
  * @param bufferBytes the read buffers of all segments
  */
-public record ScheduleLimits(int threadCount, int readCount, long bufferBytes) {}
+public record ScheduleLimits(int threadCount, int diskCount, long bufferBytes) {
+    /** A visit reads mostly one file, and so from one disk. */
+    static final int READS_PER_VISIT = 8;
+
+    public ScanSizes getScanSizes() {
+        return new ScanSizes(bufferBytes / diskCount, Math.ceilDiv(threadCount, diskCount));
+    }
+
+    /** Returns the reads that may run at once. As many Open and Plan steps may run beside them. */
+    public int getReadCount() {
+        // Visits are chosen regardless of their disks, so some share one.
+        return READS_PER_VISIT * (2 * diskCount - 1);
+    }
+}

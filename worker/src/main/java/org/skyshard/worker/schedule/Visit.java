@@ -28,6 +28,7 @@ public final class Visit {
     int startedSegmentCount;
     int releasedSegmentCount;
     int queuedReadCount;
+    int runningReadCount;
     /** The mean size of the reads of the last planned segment; 0 if they need no buffers. */
     long bytesPerRead;
 

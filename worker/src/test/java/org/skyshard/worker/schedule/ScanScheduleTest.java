@@ -127,6 +127,26 @@ class ScanScheduleTest {
     }
 
     @Test
+    void readsMoreChunksAtOnceThanItHasDisks() {
+        ScanSchedule schedule = new ScanSchedule(new ScheduleLimits(2, 4, 640 << 20), ConvoyPolicy.DEFAULT, () -> 0);
+        schedule.getConvoys()
+                .addChunks(
+                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 100, 0),
+                        RoaringBitmap.bitmapOfRange(0, 100));
+        long[] segmentBytes = new long[100];
+        Arrays.fill(segmentBytes, 30_000_000);
+        RoaringBitmap readChunks = new RoaringBitmap();
+        for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
+            switch (step) {
+                case Step.Open(Visit visit) -> schedule.finishOpen(visit, segmentBytes);
+                case Step.Plan(Segment segment) -> schedule.finishPlan(segment, segmentBytes[0], 50, 2);
+                default -> readChunks.add(((Step.Read) step).segment().visit.chunk);
+            }
+        }
+        assertThat(readChunks).hasSizeBetween(5, 8);
+    }
+
+    @Test
     void keepsSharingWhenAllScansHaveAged() {
         SimulatedWorker worker = createWorker(simulation, 10);
         List<Column> columns = createColumns(300, 5e6);

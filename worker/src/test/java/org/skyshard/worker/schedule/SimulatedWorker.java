@@ -13,9 +13,9 @@ import org.skyshard.storage.ScanSizes;
 /** Runs a schedule's steps on two simulated cores and a disk of 125 MiB/s and 3,000 reads per second, and checks their order. */
 final class SimulatedWorker {
     static final double NANOS_PER_BYTE = 1e9 / (125 << 20);
-    static final ScheduleLimits LIMITS = new ScheduleLimits(2, 8, 160 << 20);
+    static final ScheduleLimits LIMITS = new ScheduleLimits(2, 1, 160 << 20);
 
-    private static final ScanSizes SIZES = new ScanSizes(LIMITS.bufferBytes(), LIMITS.threadCount());
+    private static final ScanSizes SIZES = LIMITS.getScanSizes();
     private static final double NANOS_PER_READ = 1e9 / 3000;
     private static final double BURST_NANOS = 20e6;
     private static final double READ_BYTES = 896 << 10;
