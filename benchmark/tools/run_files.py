@@ -94,6 +94,8 @@ def find_difference(connection: duckdb.DuckDBPyConnection, actual: str, expected
         test = f"a{index} IS NOT DISTINCT FROM e{index}"
         if actual_type in FLOATING_POINT_TYPES and expected_type in FLOATING_POINT_TYPES:
             test += f" OR isfinite(e{index}) AND abs(a{index} - e{index}) <= {relative_tolerance} * (0.1 + abs(e{index}))"
+            # An expression that would be NaN is NULL in Skyshard.
+            test += f" OR isnan(e{index}) AND a{index} IS NULL"
         tests.append(f"coalesce({test}, false)")
     sides = []
     for source, prefix in ((actual, "a"), (expected, "e")):
