@@ -269,23 +269,24 @@ class ReleaseLoadTest {
                             .replace("dec\n", "dec,n\n")
                             .replace("5\n", "5,7\n"));
         }
+        String name = "corrected" + minimumReusedCount;
         Path lastFile = input.resolve("al.csv");
         String rows = Files.readString(lastFile);
         Files.writeString(lastFile, rows + badRow);
-        LoadRequest request = createRequest(input, "corrected");
+        LoadRequest request = createRequest(input, name);
         Path manifest = Path.of(request.manifest());
         Files.writeString(manifest, Files.readString(manifest).replace("}", ", columns: [{name: n, type: SMALLINT}]}"));
         cluster.getReleases().startLoad(request);
-        assertThat(cluster.waitForLoad("corrected").message()).startsWith("al.csv, row 1501");
+        assertThat(cluster.waitForLoad(name).message()).startsWith("al.csv, row 1501");
 
         Files.writeString(lastFile, rows + "-1,1.0,2,7");
         long reusedCount = cluster.sumCounter("ingest_units_reused");
         cluster.getReleases().startLoad(request);
-        assertThat(cluster.readRelease("corrected").readRows("t"))
+        assertThat(cluster.readRelease(name).readRows("t"))
                 .hasSize(18_001)
                 .doesNotHaveDuplicates()
                 .contains(List.of(-1L, 1.0, 2.0, 7));
-        assertThat(cluster.getReleases().dropRelease("corrected")).isTrue();
+        assertThat(cluster.getReleases().dropRelease(name)).isTrue();
         assertThat(cluster.sumCounter("ingest_units_reused") - reusedCount).isGreaterThanOrEqualTo(minimumReusedCount);
     }
 
