@@ -3,8 +3,6 @@ package org.skyshard.coordinator.job;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +22,8 @@ import org.skyshard.exchange.protocol.Partial;
 record CheckpointChain(List<Link> links) {
     static final CheckpointChain EMPTY = new CheckpointChain(List.of());
 
-    /**
-     * A file's partials are written again if they are smaller than all later ones together, within these limits. That bounds
-     * the number of files, and a partial is written about four times.
-     */
-    private static final int MINIMUM_SEGMENT_BYTES = 4 << 10;
-
-    private static final int MAXIMUM_REWRITTEN_BYTES = 64 << 10;
+    /** Fewer bytes are written again, which bounds the number of files. */
+    private static final int MINIMUM_SEGMENT_BYTES = 64 << 10;
 
     /** The partials of one file that are still accepted, by their index in that file. */
     record Link(FileReferenceMessage file, Map<Integer, Partial> partialsByIndex) {}
@@ -39,21 +32,14 @@ record CheckpointChain(List<Link> links) {
     CheckpointChain retainLinks(ExecutionSnapshot snapshot) {
         Set<Partial> accepted = Sets.newIdentityHashSet();
         accepted.addAll(listPartials(snapshot));
-        long laterBytes = sumSizes(accepted);
-        List<Link> retained = new ArrayList<>();
-        for (Link link : links) {
-            Map<Integer, Partial> partials = Map.copyOf(Maps.filterValues(link.partialsByIndex(), accepted::contains));
-            long byteCount = sumSizes(partials.values());
-            laterBytes -= byteCount;
-            if (byteCount >= Math.clamp(laterBytes, MINIMUM_SEGMENT_BYTES, MAXIMUM_REWRITTEN_BYTES)) {
-                retained.add(new Link(link.file(), partials));
-            }
-        }
-        return new CheckpointChain(List.copyOf(retained));
-    }
-
-    private static long sumSizes(Collection<Partial> partials) {
-        return partials.stream().mapToLong(Partial::getSerializedSize).sum();
+        return new CheckpointChain(links.stream()
+                .map(link -> new Link(
+                        link.file(), Map.copyOf(Maps.filterValues(link.partialsByIndex(), accepted::contains))))
+                .filter(link -> link.partialsByIndex().values().stream()
+                                .mapToLong(Partial::getSerializedSize)
+                                .sum()
+                        >= MINIMUM_SEGMENT_BYTES)
+                .toList());
     }
 
     /** Returns a checkpoint that refers to this chain's partials, all of which {@code snapshot} must have, and contains the others. */
