@@ -2,11 +2,13 @@ package org.skyshard.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -33,6 +36,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.tap.http.Json;
 
@@ -124,6 +128,40 @@ class ResultDownloadTest extends ServerFixture {
                 fetchBytes(path, "Range", "bytes=" + footerOffset / 2 + "-").body();
         assertThat(Arrays.mismatch(suffix, Arrays.copyOfRange(bytes, footerOffset / 2, bytes.length)))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void resumesALargeDownloadOnAnotherServerFromTheStoredLayout() throws Exception {
+        Batch batch =
+                new Batch(4096, List.of(new LongColumn(LongStream.range(0, 4096).toArray(), null)));
+        FakeResult rows =
+                new FakeResult(List.of(new ColumnSchema("x", DataType.BIGINT)), Collections.nCopies(8200, batch));
+        backend.results.put(
+                "long",
+                new StreamedResult(
+                        "dr1",
+                        rows.columns(),
+                        rows.getRowCount(),
+                        false,
+                        (firstRow, rowCount) -> {
+                            openedRowCount.addAndGet(rowCount);
+                            return rows.openRows(firstRow, rowCount);
+                        },
+                        () -> {}));
+        String path = "/tap/async/" + client.submitJob(new TapQuery("long", "fits")) + "/results/result";
+        try (InputStream body = client.openStream(path)) {
+            body.transferTo(OutputStream.nullOutputStream());
+        }
+        await().until(() -> !((FakeJobService) backend.getJobService()).attachments.isEmpty());
+        server.close();
+        startServer(null);
+        openedRowCount.set(0);
+
+        long offset = 2 * 2880 + Long.BYTES * (8000L * 4096 + 77);
+        byte[] value = fetchBytes(path, "Range", "bytes=" + offset + "-" + (offset + 7))
+                .body();
+        assertThat(ByteBuffer.wrap(value).getLong()).isEqualTo(77);
+        assertThat(openedRowCount.get()).isLessThan(rows.getRowCount() / 100);
     }
 
     /** If this fails, an encoder's bytes have changed: increase ResultFile.ENCODING_VERSION, and then update both values. */

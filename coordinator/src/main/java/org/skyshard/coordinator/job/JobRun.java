@@ -74,6 +74,9 @@ final class JobRun implements Runnable {
 
     @Override
     public void run() {
+        if (lease.key().getEpoch() > 1) {
+            Thread.startVirtualThread(() -> ResultWriter.deleteEarlierEpochs(context.files(), lease.key()));
+        }
         try {
             runAttempts();
         } catch (InterruptedException | JobLease.LostException e) {

@@ -45,6 +45,7 @@ import org.skyshard.exchange.protocol.QueryKey;
  * the scan continues; small ones pass through the coordinator and are packed together. For one thread.
  */
 final class ResultWriter implements AutoCloseable {
+    private static final String DIRECTORY_PREFIX = "result-";
     private static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
@@ -81,6 +82,14 @@ final class ResultWriter implements AutoCloseable {
                         CONCURRENT_PART_COUNT,
                         runtime.getMembership().getWorkers().size() / 4),
                 Thread.ofVirtual().factory());
+    }
+
+    /** Deletes the parts of former owners, which can no longer complete the job. */
+    static void deleteEarlierEpochs(JobFiles files, QueryKey key) {
+        for (long epoch = 1; epoch < key.getEpoch(); epoch++) {
+            files.getReplicatedFiles()
+                    .deleteByPrefix(JobFiles.getDirectory(key.getId()) + "/" + DIRECTORY_PREFIX + epoch);
+        }
     }
 
     /** Starts storing a partial that is expected to belong to the result, if it is large. Does not block. */
@@ -214,7 +223,7 @@ final class ResultWriter implements AutoCloseable {
     }
 
     private CompletableFuture<StoredPart> startPart(Function<String, StoredPart> writing) {
-        String name = JobFiles.createName(key.getId(), "result-" + key.getEpoch());
+        String name = JobFiles.createName(key.getId(), DIRECTORY_PREFIX + key.getEpoch());
         CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
                 () -> {
                     if (closed) {

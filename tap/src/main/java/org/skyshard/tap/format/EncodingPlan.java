@@ -1,8 +1,5 @@
 package org.skyshard.tap.format;
 
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
-
 /**
  * How a result is divided for encoding. It depends on no setting, so all coordinators produce the same bytes.
  *
@@ -66,14 +63,7 @@ record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long 
         return sharedBytes + (MIN_TASK_COUNT + 1) * taskBytes;
     }
 
-    /** Refuses row groups that could exhaust the heap. A smaller plan that exceeds the budget runs alone instead. */
-    void checkMemory(long budgetBytes) {
-        if (segmentBytes > USUAL_MAX_ROW_GROUP_BYTES && getRequiredBytes() > budgetBytes) {
-            throw new SkyshardException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "this result needs " + getRequiredBytes()
-                            + " bytes of memory as one Parquet file, more than download_memory_bytes=" + budgetBytes
-                            + ": download the files that the job's results/parts lists");
-        }
+    boolean hasEnlargedRowGroups() {
+        return segmentBytes > USUAL_MAX_ROW_GROUP_BYTES;
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
@@ -51,10 +52,26 @@ final class SegmentPipeline implements AutoCloseable {
                 Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
     }
 
-    /** Blocks until the plan's memory is free. */
+    /**
+     * Blocks until the plan's memory is free. A plan with enlarged row groups is refused instead if it could exhaust the heap,
+     * or would keep all later downloads queued for the hours that another such download takes.
+     */
     Run reserveRun(EncodingPlan plan) {
-        plan.checkMemory(memory.getTotalBytes());
-        return new Run(plan);
+        long requiredBytes = plan.getRequiredBytes();
+        if (!plan.hasEnlargedRowGroups()) {
+            return new Run(plan, memory.reserveBytes(requiredBytes));
+        }
+        boolean fits = requiredBytes <= memory.getTotalBytes();
+        BufferBudget.Reservation reservation =
+                fits ? memory.tryReserveBytes(requiredBytes, stallTimeout.multipliedBy(2)) : null;
+        if (reservation == null) {
+            throw new SkyshardException(
+                    fits ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.LIMIT_EXCEEDED,
+                    "this result needs " + requiredBytes + " bytes of memory as one Parquet file, more than "
+                            + (fits ? "other downloads leave of " : "") + "download_memory_bytes="
+                            + memory.getTotalBytes() + ": download the files that the job's results/parts lists");
+        }
+        return new Run(plan, reservation);
     }
 
     /** The memory of one download, for one thread. */
@@ -67,9 +84,9 @@ final class SegmentPipeline implements AutoCloseable {
 
         private int taskCount = EncodingPlan.MIN_TASK_COUNT;
 
-        private Run(EncodingPlan plan) {
+        private Run(EncodingPlan plan, BufferBudget.Reservation reservation) {
             this.plan = plan;
-            reservation = memory.reserveBytes(plan.getRequiredBytes());
+            this.reservation = reservation;
             while (plan.taskBytes() > 0 && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
                 taskCount++;
             }

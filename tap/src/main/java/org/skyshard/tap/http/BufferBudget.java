@@ -1,6 +1,9 @@
 package org.skyshard.tap.http;
 
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 
 /** Bounds the heap that large transfers hold. Further transfers queue in order of arrival. Thread-safe. */
@@ -28,6 +31,18 @@ public final class BufferBudget {
             throw SkyshardException.classify(e);
         }
         return new Reservation(mebibytes);
+    }
+
+    /** As {@link #reserveBytes}, but leaves the queue and returns null after {@code timeout}. */
+    public @Nullable Reservation tryReserveBytes(long byteCount, Duration timeout) {
+        int mebibytes = Math.clamp(byteCount >> 20, 0, totalMebibytes);
+        try {
+            return freeMebibytes.tryAcquire(mebibytes, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    ? new Reservation(mebibytes)
+                    : null;
+        } catch (InterruptedException e) {
+            throw SkyshardException.classify(e);
+        }
     }
 
     public boolean hasFreeBytes(long byteCount) {

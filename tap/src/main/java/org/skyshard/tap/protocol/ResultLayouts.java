@@ -29,9 +29,12 @@ final class ResultLayouts {
     private static final int SEEK_POINT_HEAP_BYTES = 64;
     private static final int ENTRY_HEAP_BYTES = 4096;
 
+    /** Measuring a shorter file takes about a second at most. */
+    private static final long MIN_STORED_FILE_BYTES = 256 << 20;
+
     private final ResultStreamer streamer;
     private final JobService jobService;
-    private final long minStoredFileBytes;
+
     private final Semaphore backgroundPermit = new Semaphore(1);
     private final AsyncCache<String, ResultLayout> layoutsByKey = Caffeine.newBuilder()
             .executor(Thread::startVirtualThread)
@@ -42,11 +45,9 @@ final class ResultLayouts {
                     + SEEK_POINT_HEAP_BYTES * (layout.getSeekPointsCount() + layout.getColumnsCount()))
             .buildAsync();
 
-    /** The layout of a file shorter than {@code minStoredFileBytes} is only cached. */
-    ResultLayouts(ResultStreamer streamer, JobService jobService, long minStoredFileBytes) {
+    ResultLayouts(ResultStreamer streamer, JobService jobService) {
         this.streamer = streamer;
         this.jobService = jobService;
-        this.minStoredFileBytes = minStoredFileBytes;
     }
 
     /** Does not block. */
@@ -76,7 +77,7 @@ final class ResultLayouts {
 
     /** Receives the layout of a complete download. Does not block. */
     void addLayout(ResultFile file, ResultLayout layout) {
-        if (ResultStreamer.getLength(layout) >= minStoredFileBytes) {
+        if (ResultStreamer.getLength(layout) >= MIN_STORED_FILE_BYTES) {
             var _ = layoutsByKey.get(
                     file.getKey(), _ -> readStoredLayout(file).orElseGet(() -> storeLayout(file, layout)));
         }
@@ -107,7 +108,7 @@ final class ResultLayouts {
 
     /** A job's record has room for one layout in each format, but not for those of thousands of parts. */
     private ResultLayout storeLayout(ResultFile file, ResultLayout layout) {
-        if (file.part().equals(ResultPart.WHOLE_RESULT) && ResultStreamer.getLength(layout) >= minStoredFileBytes) {
+        if (file.part().equals(ResultPart.WHOLE_RESULT) && ResultStreamer.getLength(layout) >= MIN_STORED_FILE_BYTES) {
             try {
                 jobService.writeAttachment(file.jobId(), file.getKey(), layout.toByteArray());
             } catch (SkyshardException e) {

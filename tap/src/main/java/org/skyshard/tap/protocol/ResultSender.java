@@ -20,8 +20,6 @@ import org.skyshard.tap.http.HttpCall;
  * A byte range is served by encoding again the rows that the file's layout places there.
  */
 public final class ResultSender {
-    /** Measuring a shorter file takes about a second at most. */
-    private static final long MIN_STORED_LAYOUT_FILE_BYTES = 256 << 20;
 
     /** A download that has waited this long for its client may well be resumed, and a measurement is faster than it. */
     private static final Duration LAYOUT_PREFETCH_DELAY = Duration.ofSeconds(10);
@@ -31,7 +29,7 @@ public final class ResultSender {
 
     public ResultSender(ResultStreamer streamer, JobService jobService) {
         this.streamer = streamer;
-        layouts = new ResultLayouts(streamer, jobService, MIN_STORED_LAYOUT_FILE_BYTES);
+        layouts = new ResultLayouts(streamer, jobService);
     }
 
     /** Sends the result of a synchronous query, and returns its bytes. */

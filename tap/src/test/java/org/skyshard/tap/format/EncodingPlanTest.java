@@ -3,9 +3,11 @@ package org.skyshard.tap.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.tap.http.BufferBudget;
 
 class EncodingPlanTest {
     @ParameterizedTest
@@ -16,9 +18,14 @@ class EncodingPlanTest {
     }
 
     @Test
-    void refusesRowGroupsThatExceedTheBudget() {
+    void refusesRowGroupsThatExceedTheFreeMemory() {
         EncodingPlan plan = EncodingPlan.createPlan(250_000_000, 1000, ResultFormat.PARQUET);
-        assertThatThrownBy(() -> plan.checkMemory(256 << 20))
-                .hasMessageContainingAll("download_memory_bytes", "results/parts");
+        try (SegmentPipeline small = new SegmentPipeline(1, new BufferBudget(256 << 20), Duration.ofMillis(1));
+                SegmentPipeline large = new SegmentPipeline(1, new BufferBudget(1 << 30), Duration.ofMillis(1));
+                SegmentPipeline.Run _ = large.reserveRun(plan)) {
+            assertThatThrownBy(() -> small.reserveRun(plan))
+                    .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
+            assertThatThrownBy(() -> large.reserveRun(plan)).hasMessageContaining("other downloads");
+        }
     }
 }
