@@ -2,7 +2,7 @@
 
 **Problem.** A worker must read each column once for scans that arrive at different times and differ 100-fold in cost, keep
 all cores busy, and leave lookups their latency. Unless stated, figures are single runs on 32 Zen 3 cores with 505 million
-cached rows; runs of one build differ by about 5%.
+cached rows; runs of one build differ by about 5%. [scan-scheduling.md](scan-scheduling.md) has since replaced the plain elevator.
 
 ## What the literature contributed
 | Scheme | Lesson | Use |
@@ -33,7 +33,8 @@ cached rows; runs of one build differ by about 5%.
   16,384 again 248 s. The JVM was still warming up, so only the loss at 32,768 is certain.
 - **`scan.idle_priority`.** A thread at nice 12 still finishes its time slice before a lookup runs. With `SCHED_IDLE`, the p99
   of the slowest class fell from 90 to 45 ms in one JVM (the later run was also warmer), and from 59-69 to 49 ms between two
-  JVMs, at equal throughput. It is off by default because any busy process would starve the scans.
+  JVMs, at equal throughput. On 12 disk-bound 2-core workers the p99 for one row fell from 267 to 97 ms. Any busy process
+  would starve the scans, so it is the default only for workers that bind beyond loopback.
 
 ## Layout and garbage collection
 160 scans with lookups, before the executor's AVX2 fixes:

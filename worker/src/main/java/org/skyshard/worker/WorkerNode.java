@@ -2,6 +2,7 @@ package org.skyshard.worker;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
@@ -33,6 +34,8 @@ public final class WorkerNode implements AutoCloseable {
         this.runtime = runtime;
         this.storage = new WorkerStorage(runtime);
         long heapBytes = configuration.memoryBytes();
+        boolean local =
+                new InetSocketAddress(configuration.bindHost(), 0).getAddress().isLoopbackAddress();
         int diskCount = runtime.getFileStore().getDiskCount();
         long bufferBytes = Math.min(heapBytes / 4, diskCount * (128L << 20) + heapBytes / 16);
         ConvoySettings settings = new ConvoySettings(
@@ -41,7 +44,7 @@ public final class WorkerNode implements AutoCloseable {
                         diskCount,
                         configuration.settings().getBytes("scan.read_ahead", bufferBytes)),
                 configuration.settings().getBoolean("scan.sharing", true),
-                configuration.settings().getBoolean("scan.idle_priority", false));
+                configuration.settings().getBoolean("scan.idle_priority", !local));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);

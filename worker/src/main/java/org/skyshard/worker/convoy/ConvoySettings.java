@@ -8,7 +8,7 @@ import org.skyshard.worker.schedule.ScheduleLimits;
  * @param sharing whether queries share convoys. Turning it off only serves to measure what sharing gains: see
  *     journal/convoy-policy.md.
  * @param idlePriority whether any other thread preempts a scan thread at once, which shortens the tail of interactive
- *     latency. Off by default because other busy processes then starve the scans; turn it on when the machine runs only
- *     Skyshard. See journal/convoy-policy.md.
+ *     latency. Other busy processes then starve the scans, so it is off by default for a worker that binds to loopback,
+ *     which shares its machine. See journal/convoy-policy.md.
  */
 public record ConvoySettings(ScheduleLimits limits, boolean sharing, boolean idlePriority) {}
