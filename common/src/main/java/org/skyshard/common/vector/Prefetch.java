@@ -7,7 +7,7 @@ package org.skyshard.common.vector;
  */
 public final class Prefetch {
     private static final int LINE_BYTES = 64;
-    private static final int MAXIMUM_BYTES = 256 << 10;
+    private static final int MAXIMUM_BYTES = 1 << 20;
     private static final long UNLIKELY_SUM = 0x5bd1e9955bd1e995L;
 
     /** A store that depends on the loads keeps the compiler from removing them. It practically never happens. */

@@ -91,13 +91,13 @@ record Addends(
         return floats == null ? doubles[position] : floats[position];
     }
 
-    /** Returns all the doubles or, for floats, the buffer with {@code count} of them from position {@code start} on. */
-    double[] widenValues(int start, int count, double[] buffer) {
+    /** Writes {@code count} values from position {@code start} on to the start of the output. */
+    void copyValues(int start, int count, double[] output) {
         if (floats == null) {
-            return doubles;
+            System.arraycopy(doubles, start, output, 0, count + ValueKernels.LANES);
+        } else {
+            ValueKernels.widenFloats(floats, start, count, output);
         }
-        ValueKernels.widenFloats(floats, start, count, buffer);
-        return buffer;
     }
 
     private static Addends createFromMagnitudes(

@@ -23,7 +23,7 @@ final class ExactSums {
 
     private static final long[][] NO_LIMBS = {};
 
-    private int origin;
+    private final int origin;
     private long[][] limbs = NO_LIMBS;
     private int firstLimb;
     private int capacity;
@@ -58,11 +58,6 @@ final class ExactSums {
     /** Makes new limbs arrays of the lease. The capacity must not change afterwards. */
     void takeLimbsFrom(ArrayLease lease) {
         limbLease = lease;
-    }
-
-    /** Starts a limb at 2^exponent. The sums must be empty, and cannot be serialized afterwards. */
-    void alignLimbs(int exponent) {
-        origin = exponent;
     }
 
     long getRetainedBytes() {

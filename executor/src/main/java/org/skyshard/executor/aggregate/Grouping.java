@@ -3,7 +3,6 @@ package org.skyshard.executor.aggregate;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Prefetch;
-import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Assigns the positions of {@link InputRows} to groups: either one group ID for each position, or one for each run of
@@ -14,7 +13,6 @@ import org.skyshard.executor.operator.ArrayLease;
 final class Grouping {
 
     private static final int SHORT_RUN_LENGTH = 4;
-    private static final int PREFIX_SUM_RUN_LENGTH = 24;
     private static final int[] NO_RUNS = {};
 
     private final int count;
@@ -64,24 +62,6 @@ final class Grouping {
     /** Returns true if the runs are so many that a scalar pass over the positions costs less than vector steps for each run. */
     boolean hasShortRuns() {
         return mayOverlap || (long) SHORT_RUN_LENGTH * runCount > count;
-    }
-
-    /** Returns the runs, which may be empty, over only the {@code selectedCount} positions that are set in a bitmap. */
-    Grouping selectPositions(BitRanks ranks, int selectedCount, ArrayLease lease) {
-        int[] starts = lease.takeInts(runCount);
-        int[] ends = lease.takeInts(runCount);
-        for (int run = 0; run < runCount; run++) {
-            starts[run] = ranks.countBefore(runStarts[run]);
-            ends[run] = ranks.countBefore(runEnds[run]);
-        }
-        Grouping grouping = new Grouping(selectedCount, starts, ends, runGroups, runCount);
-        grouping.mayOverlap = mayOverlap;
-        return grouping;
-    }
-
-    /** Returns true if prefix sums over all positions cost less than reducing a vector for each run. */
-    boolean prefersPrefixSums() {
-        return mayOverlap || (long) PREFIX_SUM_RUN_LENGTH * runCount > count;
     }
 
     int getCount() {

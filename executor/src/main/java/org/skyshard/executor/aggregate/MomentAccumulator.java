@@ -5,7 +5,6 @@ import java.util.List;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.ArrayLease;
-import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.plan.AggregateCall;
 
 /**
@@ -17,11 +16,6 @@ final class MomentAccumulator implements Accumulator {
     private static final int NEGATIVE_INFINITY = 2;
     private static final int INFINITY_FLAG_BITS = 2;
 
-    /** If a FILTER leaves less than this fraction of at least this many rows, they are compacted first. */
-    private static final double MAXIMUM_COMPACTED_FRACTION = 0.4;
-
-    private static final int MINIMUM_COMPACTED_COUNT = 128;
-
     private final int argumentCount;
     private final int neededProducts;
     private final CountAccumulator counts = new CountAccumulator();
@@ -31,7 +25,6 @@ final class MomentAccumulator implements Accumulator {
     private byte[] infinities = new byte[0];
 
     private int combinedFlags;
-    private boolean alignsLimbs;
 
     /** Bit i of {@code neededProducts} stands for the i-th product. The others stay zero. */
     MomentAccumulator(int argumentCount, int neededProducts) {
@@ -57,10 +50,6 @@ final class MomentAccumulator implements Accumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         SumAdder adder = new SumAdder(grouping, lease);
         List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
-        if (alignsLimbs) {
-            alignLimbs(components);
-            alignsLimbs = false;
-        }
         for (int argument = 0; argument < argumentCount; argument++) {
 
             for (Addends addends : components.get(argument)) {
@@ -89,23 +78,7 @@ final class MomentAccumulator implements Accumulator {
         for (ExactSums sum : sums) {
             sum.takeLimbsFrom(stateLease);
         }
-        alignsLimbs = true;
-        try (ArrayLease lease = new ArrayLease()) {
-            BitRanks ranks = new BitRanks(valid, rows.getCount());
-            int validCount =
-                    rows.getCount() < MINIMUM_COMPACTED_COUNT ? rows.getCount() : ranks.countBefore(rows.getCount());
-            if (grouping.hasRuns() && rows.isDense() && validCount < MAXIMUM_COMPACTED_FRACTION * rows.getCount()) {
-                addRows(
-                        arguments,
-                        InputRows.createFromSelection(
-                                new RowSelection().setBitmap(valid, rows.getCount()), rows.getCount()),
-                        grouping.selectPositions(ranks, validCount, lease),
-                        InputRows.createFullBitmap(validCount, lease),
-                        lease);
-            } else {
-                addRows(arguments, rows, grouping, valid, lease);
-            }
-        }
+        Accumulator.super.addOnlyRows(arguments, rows, grouping, valid, stateLease);
     }
 
     @Override
@@ -189,19 +162,6 @@ final class MomentAccumulator implements Accumulator {
             first.forEach(addends -> addends.excludeValues(rows.getCount(), valid));
         }
         return List.of(first, second);
-    }
-
-    /** Ends a limb at the first bit of each argument and product, so that they need the fewest limbs. */
-    private void alignLimbs(List<List<Addends>> components) {
-        int[] exponents = new int[argumentCount];
-        for (int argument = 0; argument < argumentCount; argument++) {
-            double bound = components.get(argument).getFirst().bound();
-            exponents[argument] = bound > 0 && Double.isFinite(bound) ? Math.getExponent(bound) + 1 : 0;
-            sums[argument].alignLimbs(exponents[argument]);
-        }
-        for (int product = 0; product < sums.length - argumentCount; product++) {
-            sums[argumentCount + product].alignLimbs(exponents[product / 2] + exponents[(product + 1) / 2]);
-        }
     }
 
     private void flagInfinities(int argument, Addends addends, Grouping grouping) {

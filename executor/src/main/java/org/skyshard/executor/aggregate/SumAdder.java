@@ -16,9 +16,6 @@ final class SumAdder {
     private static final int BLOCK_LENGTH = 1024;
     private static final int SPARSE_DIGITS_PER_WORD = 6;
 
-    /** Floats usually fit one digit even where their bounds do not prove it. This many blocks may fail to. */
-    private static final int ONE_DIGIT_ATTEMPT_COUNT = 3;
-
     private final Grouping grouping;
     private final double[] terms;
     private final double[] factors;
@@ -36,7 +33,6 @@ final class SumAdder {
     private int blockLength;
     private int firstRun;
     private int endRun;
-    private int oneDigitAttemptCount;
 
     /** Valid until the lease is closed. */
     SumAdder(Grouping grouping, ArrayLease lease) {
@@ -50,7 +46,7 @@ final class SumAdder {
         endRuns = new int[firstRuns.length];
         for (int block = 0, end = 0, first = 0; block < firstRuns.length; block++) {
             // Long runs are disjoint, so only the last one can continue in the next block.
-            first = grouping.prefersPrefixSums() ? first : Math.max(0, end - 1);
+            first = grouping.hasShortRuns() ? first : Math.max(0, end - 1);
             first = Indexes.findFirstGreater(
                     grouping.getRunEnds(), first, grouping.getRunCount(), block * BLOCK_LENGTH);
             end = Indexes.findFirstGreater(
@@ -92,7 +88,6 @@ final class SumAdder {
     private void addTerms(
             Addends left, @Nullable Addends right, boolean errors, double bound, int unitExponent, ExactSums sums) {
 
-        oneDigitAttemptCount = right == null && left.floats() != null ? ONE_DIGIT_ATTEMPT_COUNT : 0;
         for (blockStart = 0; bound > 0 && blockStart < grouping.getCount(); blockStart += BLOCK_LENGTH) {
             blockLength = Math.min(BLOCK_LENGTH, grouping.getCount() - blockStart);
             firstRun = firstRuns[blockStart / BLOCK_LENGTH];
@@ -101,16 +96,12 @@ final class SumAdder {
                 addBlock(left.doubles(), blockStart, bound, unitExponent, sums);
                 continue;
             }
-            double[] leftValues = left.widenValues(blockStart, blockLength, terms);
+            left.copyValues(blockStart, blockLength, terms);
             if (right != null) {
-                SumKernels.multiplyValues(
-                        leftValues,
-                        left.floats() == null ? blockStart : 0,
-                        right == left ? leftValues : right.widenValues(blockStart, blockLength, factors),
-                        right.floats() == null ? blockStart : 0,
-                        blockLength,
-                        errors,
-                        terms);
+                if (right != left) {
+                    right.copyValues(blockStart, blockLength, factors);
+                }
+                SumKernels.multiplyValues(terms, right == left ? terms : factors, blockLength, errors, terms);
             }
             addBlock(terms, 0, bound, unitExponent, sums);
         }
@@ -120,13 +111,11 @@ final class SumAdder {
         int endExponent = Math.getExponent(bound) + 1;
         int limbIndex = sums.getLimbIndex(endExponent - 1);
         int exponent = sums.getLimbExponent(limbIndex);
-        boolean hasLongRuns = grouping.hasRuns() && !grouping.prefersPrefixSums();
-        if (exponent <= unitExponent || (oneDigitAttemptCount > 0 && endExponent - exponent > Float.PRECISION)) {
-            if (SumKernels.convertValues(values, start, blockLength, exponent, hasLongRuns, highDigits)) {
-                addDigits(highDigits, limbIndex, endExponent - exponent, sums);
-                return;
-            }
-            oneDigitAttemptCount--;
+        boolean hasLongRuns = grouping.hasRuns() && !grouping.hasShortRuns();
+        if (exponent <= unitExponent) {
+            SumKernels.convertValues(values, start, blockLength, exponent, hasLongRuns, highDigits);
+            addDigits(highDigits, limbIndex, endExponent - exponent, sums);
+            return;
         }
         // Shifting the sum of a run is cheap, so its digits may start at the first bit instead of at a limb.
         boolean aligned = !hasLongRuns || exponent - LIMB_BITS <= unitExponent;
@@ -158,7 +147,7 @@ final class SumAdder {
 
     /** The magnitude of a digit is at most 2^digitBitCount. */
     private void addDigits(long[] digits, int limbIndex, int digitBitCount, ExactSums sums) {
-        if (grouping.prefersPrefixSums()) {
+        if (grouping.hasShortRuns()) {
             addShortRunDigits(digits, limbIndex, sums);
         } else if (grouping.hasRuns()) {
             addRunDigits(digits, limbIndex, sums);
@@ -171,7 +160,12 @@ final class SumAdder {
 
     /** Takes differences of prefix sums, which replace the digits. */
     private void addShortRunDigits(long[] digits, int limbIndex, ExactSums sums) {
-        SumKernels.computePrefixSums(digits, blockLength);
+        long prefixSum = 0;
+        for (int i = 0, end = blockLength; i <= end; i++) {
+            long digit = digits[i];
+            digits[i] = prefixSum;
+            prefixSum += digit;
+        }
         int[] starts = grouping.getRunStarts();
         int[] ends = grouping.getRunEnds();
         int[] groups = grouping.getRunGroups();

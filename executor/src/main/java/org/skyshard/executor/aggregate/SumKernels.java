@@ -17,23 +17,13 @@ import org.skyshard.executor.operator.ArrayLease;
  * subtracting the offset again gives the rounded value, and so the exact residual. Arrays need {@link ArrayLease#PADDING}.
  */
 final class SumKernels {
-    /** Prefix sums use vectors only with this many lanes, where shifting lanes takes one instruction. */
-    private static final int SHIFTED_LANE_COUNT = 8;
-
-    private static final LongVector SHIFT_BY_ONE =
-            LongVector.broadcast(LONGS, LANES - 1).addIndex(1);
-    private static final LongVector SHIFT_BY_TWO = SHIFT_BY_ONE.sub(1);
-    private static final LongVector SHIFT_BY_FOUR = SHIFT_BY_ONE.sub(3);
-    private static final LongVector LAST_LANE = LongVector.broadcast(LONGS, LANES - 1);
-
     private SumKernels() {}
 
     /** Writes the rounded products of the factors, or their rounding errors. The output may be a factor. */
-    static void multiplyValues(
-            double[] left, int leftStart, double[] right, int rightStart, int count, boolean errors, double[] output) {
+    static void multiplyValues(double[] left, double[] right, int count, boolean errors, double[] output) {
         for (int i = 0; i < count; i += LANES) {
-            DoubleVector value = DoubleVector.fromArray(DOUBLES, left, leftStart + i);
-            DoubleVector factor = DoubleVector.fromArray(DOUBLES, right, rightStart + i);
+            DoubleVector value = DoubleVector.fromArray(DOUBLES, left, i);
+            DoubleVector factor = DoubleVector.fromArray(DOUBLES, right, i);
             if (errors) {
                 value.fma(factor, value.mul(factor).neg()).intoArray(output, i);
             } else {
@@ -43,51 +33,25 @@ final class SumKernels {
     }
 
     /**
-     * Converts {@code count} values, from {@code start} on, to digits. Returns false unless all are multiples of 2^exponent.
+     * Converts {@code count} multiples of 2^exponent, from {@code start} on, to digits.
      *
      * @param digits receives the digits or, if {@code cumulative}, their running sums in each lane, from index {@link ValueKernels#LANES} on and after as many zeros. See {@link #sumRange}.
      */
-    static boolean convertValues(
-            double[] values, int start, int count, int exponent, boolean cumulative, long[] digits) {
+    static void convertValues(double[] values, int start, int count, int exponent, boolean cumulative, long[] digits) {
         DoubleVector offset = DoubleVector.broadcast(DOUBLES, getOffset(exponent));
         LongVector sums = LongVector.zero(LONGS);
-        LongVector residualBits = sums;
         sums.intoArray(digits, 0);
         for (int i = 0; i < count; i += LANES) {
-            DoubleVector value = DoubleVector.fromArray(DOUBLES, values, start + i);
-            DoubleVector shifted = value.add(offset);
-            LongVector digit = shifted.reinterpretAsLongs().sub(offset.reinterpretAsLongs());
-            residualBits = residualBits.or(value.sub(shifted.sub(offset)).reinterpretAsLongs());
+            LongVector digit = DoubleVector.fromArray(DOUBLES, values, start + i)
+                    .add(offset)
+                    .reinterpretAsLongs()
+                    .sub(offset.reinterpretAsLongs());
             if (cumulative) {
                 sums = sums.add(digit);
                 sums.intoArray(digits, i + LANES);
             } else {
                 digit.intoArray(digits, i);
             }
-        }
-        return (residualBits.reduceLanes(VectorOperators.OR) & Long.MAX_VALUE) == 0;
-    }
-
-    /** Replaces each of the first {@code count + 1} digits by the sum of those before it. */
-    static void computePrefixSums(long[] digits, int count) {
-        if (LANES != SHIFTED_LANE_COUNT) {
-            long sum = 0;
-            for (int i = 0; i <= count; i++) {
-                long digit = digits[i];
-                digits[i] = sum;
-                sum += digit;
-            }
-            return;
-        }
-        LongVector zeros = LongVector.zero(LONGS);
-        LongVector totals = zeros;
-        for (int i = 0; i <= count; i += LANES) {
-            LongVector digit = LongVector.fromArray(LONGS, digits, i);
-            LongVector sums = digit.add(SHIFT_BY_ONE.selectFrom(zeros, digit));
-            sums = sums.add(SHIFT_BY_TWO.selectFrom(zeros, sums));
-            sums = sums.add(SHIFT_BY_FOUR.selectFrom(zeros, sums));
-            sums.sub(digit).add(totals).intoArray(digits, i);
-            totals = totals.add(LAST_LANE.selectFrom(sums));
         }
     }
 

@@ -1,11 +1,8 @@
 package org.skyshard.executor.expression;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -15,7 +12,6 @@ import org.skyshard.plan.Call;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.PlanTypes;
-import org.skyshard.plan.ValueType;
 
 /**
  * Compiles the expressions of one plan node into a graph. A subexpression that reads only columns of the parent table
@@ -28,9 +24,6 @@ public final class ExpressionCompiler {
     private final IdentityHashMap<Expression, Node> compiledCalls = new IdentityHashMap<>(4);
 
     private @Nullable PrecomputedColumns precomputedColumns;
-    /** Set within an expression that is precomputed as a whole, whose parts therefore are not. */
-    private boolean compilesLookupFunction;
-
     private @Nullable ParentMapping parentMapping;
     private @Nullable ExpressionCompiler parentCompiler;
 
@@ -72,15 +65,9 @@ public final class ExpressionCompiler {
             case CALL -> {
                 Node node = compiledCalls.get(expression);
                 if (node == null) {
-                    boolean isOutermost =
-                            precomputedColumns != null && !compilesLookupFunction && readsOnlyLookups(expression);
-                    compilesLookupFunction |= isOutermost;
                     node = compileOnParent(expression, ExpressionCompiler::compileValue);
                     node = node != null ? node : Conversions.createCast(compileCall(expression, type), type);
-                    compilesLookupFunction &= !isOutermost;
-                    node = precomputedColumns == null || compilesLookupFunction
-                            ? node
-                            : precomputedColumns.replaceFunction(node);
+                    node = precomputedColumns == null ? node : precomputedColumns.replaceFunction(node);
                     compiledCalls.put(expression, node);
                 }
                 yield node;
@@ -170,26 +157,6 @@ public final class ExpressionCompiler {
             return graph.getConstant(constant.type, constant.value);
         }
         return source.canFail ? null : graph.getParentNode(parentMapping, source);
-    }
-
-    /** Returns true for DOUBLE arithmetic on the columns of one looked-up row. */
-    private boolean readsOnlyLookups(Expression expression) {
-        Set<Node> lookedUpRows = new HashSet<>();
-        return collectLookups(expression, lookedUpRows) && lookedUpRows.size() == 1;
-    }
-
-    private boolean collectLookups(Expression expression, Set<Node> lookedUpRows) {
-        if (expression.hasColumn()) {
-            Node column = compileValue(expression);
-            Collections.addAll(lookedUpRows, column.arguments);
-            return column.signature instanceof LookupColumn;
-        }
-        Call call = expression.getCall();
-        return expression.hasLiteral()
-                || (expression.getType() == ValueType.DOUBLE
-                        && PrecomputedColumns.FUNCTIONS.contains(call.getFunction())
-                        && call.getArgumentsList().stream()
-                                .allMatch(argument -> collectLookups(argument, lookedUpRows)));
     }
 
     private boolean readsOnlyParent(Expression expression) {

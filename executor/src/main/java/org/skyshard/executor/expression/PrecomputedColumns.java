@@ -4,10 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -24,24 +22,6 @@ import org.skyshard.plan.Function;
  * of the table's rows instead of each joined row. One stage's threads share it. Thread-safe.
  */
 public final class PrecomputedColumns {
-    /** Functions that always compile to nodes which can be precomputed. */
-    static final Set<Function> FUNCTIONS = EnumSet.of(
-            Function.CAST,
-            Function.ADD,
-            Function.SUBTRACT,
-            Function.MULTIPLY,
-            Function.DIVIDE,
-            Function.NEGATE,
-            Function.ABS,
-            Function.SQRT,
-            Function.EXP,
-            Function.LN,
-            Function.LOG10,
-            Function.POWER,
-            Function.SIN,
-            Function.COS,
-            Function.RADIANS);
-
     /** Bounds the values that one stage retains, over all its columns. */
     private static final int MAXIMUM_VALUE_COUNT = 1 << 21;
 
@@ -57,13 +37,12 @@ public final class PrecomputedColumns {
      * row of the table matches: the join discards or replaces those values.
      */
     Node replaceFunction(Node node) {
-        if (node.type != DataType.DOUBLE || node.canFail) {
+        if (node.type != DataType.DOUBLE || node.canFail || node.ownNanosPerRow < Operation.SCALAR_NANOS) {
             return node;
         }
         List<Object> description = new ArrayList<>();
         Node lookup = findLookup(node, description);
-        // A stored column is shared with other queries, so a new one must replace a costly function or a second lookup.
-        if (lookup == null || node.nanosPerRow < lookup.nanosPerRow + Operation.SCALAR_NANOS) {
+        if (lookup == null || lookup == node) {
             return node;
         }
         LookupColumn column = columns.get(description);
