@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Arrays of row or group indexes. */
 public final class Indexes {
-    private static final int[] IDENTITY = createSequence(0, (1 << 16) + 1);
+    private static final int[] IDENTITY = createSequence(0, (1 << 17) + 1);
 
     private Indexes() {}
 

@@ -25,8 +25,8 @@ import org.skyshard.common.vector.Vectors;
 public final class ArrayLease implements AutoCloseable {
     public static final int PADDING = 64;
 
-    /** Size class k serves up to {@code 4^k * SMALLEST_CAPACITY + PADDING} elements. Larger arrays are not pooled. */
-    private static final int SIZE_CLASS_COUNT = 6;
+    /** Size class k serves up to {@code 2^k * SMALLEST_CAPACITY + PADDING} elements. Larger arrays are not pooled. */
+    private static final int SIZE_CLASS_COUNT = 12;
 
     private static final int SMALLEST_CAPACITY = 64;
     private static final ThreadLocal<ThreadPools> POOLS = ThreadLocal.withInitial(ThreadPools::new);
@@ -83,13 +83,13 @@ public final class ArrayLease implements AutoCloseable {
 
     private <T> T takeArray(List<ArrayDeque<T>> pool, int count, IntFunction<T> allocator) {
         int multiple = Math.max(0, count - PADDING - 1) / SMALLEST_CAPACITY;
-        int sizeClass = (Integer.SIZE + 1 - Integer.numberOfLeadingZeros(multiple)) / 2;
+        int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(multiple);
         if (sizeClass >= SIZE_CLASS_COUNT) {
             return allocator.apply(Math.addExact(count, PADDING));
         }
         ArrayDeque<T> freeArrays = pool.get(sizeClass);
         T array = freeArrays.isEmpty()
-                ? allocator.apply((SMALLEST_CAPACITY << 2 * sizeClass) + 2 * PADDING)
+                ? allocator.apply((SMALLEST_CAPACITY << sizeClass) + 2 * PADDING)
                 : freeArrays.removeLast();
         loans.add(new Loan<>(freeArrays, array));
         return array;

@@ -10,6 +10,7 @@ import org.skyshard.executor.OutputSink;
 import org.skyshard.executor.hash.KeyHashes;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.UnaggregatedBatch;
 import org.skyshard.executor.spill.PartitionBuffer;
 import org.skyshard.executor.spill.RowCopier;
@@ -24,6 +25,9 @@ import org.skyshard.plan.StageOutput;
  */
 public final class OutputPartitioner implements Operator {
     private static final int DIRECT_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
+
+    /** A shared scan has larger batches than the readers of its output should hold. */
+    private static final int MAXIMUM_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
     private static final long MAXIMUM_PENDING_BYTES = 8 << 20;
 
@@ -82,6 +86,8 @@ public final class OutputPartitioner implements Operator {
                     batch.getSelection().getRows(),
                     partitions,
                     count);
+        } else if (count > MAXIMUM_ROW_COUNT && !writesStates) {
+            writeLargeBatch(batch);
         } else if (count == batch.getRowCount() && (count >= DIRECT_ROW_COUNT || writesStates)) {
             writePendingRows();
             sink.write(0, RowCopier.viewColumns(batch, types.size()));
@@ -120,6 +126,17 @@ public final class OutputPartitioner implements Operator {
         }
         if (unaggregatedBuffer != null) {
             unaggregatedBuffer.close();
+        }
+    }
+
+    private void writeLargeBatch(RowBatch batch) {
+        Batch columns = RowCopier.viewColumns(batch, types.size());
+        Selection rows = batch.getSelection();
+        writePendingRows();
+        for (int start = 0; start < rows.getCount(); start += MAXIMUM_ROW_COUNT) {
+            pendingRows.appendRows(
+                    columns, rows.getRows(), start, Math.min(MAXIMUM_ROW_COUNT, rows.getCount() - start));
+            writePendingRows();
         }
     }
 

@@ -30,8 +30,11 @@ final class ScanPass {
     private static final Comparator<Consumer> COLUMN_ORDER =
             Comparator.comparing(Consumer::columns, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
 
+    private static final long HEAP_BYTES_PER_CORE =
+            Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors();
+
     /** Very wide queries get smaller batches, so that one thread's vectors stay within this size. */
-    private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
+    private static final int MAXIMUM_VECTOR_BYTES = Math.clamp(HEAP_BYTES_PER_CORE / 8, 32 << 20, 256 << 20);
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
 
@@ -41,8 +44,8 @@ final class ScanPass {
      */
     private static final int MINIMUM_LARGE_BATCH_VIEW_COUNT = 6;
 
-    private static final int LARGE_BATCH_FACTOR = Integer.highestOneBit(Math.clamp(
-            Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors() / (128 << 20), 1, 4));
+    private static final int LARGE_BATCH_FACTOR =
+            Integer.highestOneBit(Math.clamp(HEAP_BYTES_PER_CORE / (96 << 20), 1, 8));
 
     private int batchRowCount;
 

@@ -3,6 +3,7 @@ package org.skyshard.executor.output;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.spill.SpillTestContext;
 import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.SortKey;
@@ -34,6 +37,23 @@ class OutputPartitionerTest {
         assertThat(partitionRows(StageOutput.newBuilder().setPartitionCount(1), List.of())
                         .get(0))
                 .isEqualTo(ROWS);
+    }
+
+    @Test
+    void dividesLargeBatches() {
+        List<DataType> types = List.of(DataType.INTEGER);
+        List<List<Object>> rows =
+                IntStream.range(0, 40_000).mapToObj(List::<Object>of).toList();
+        List<List<List<Object>>> batches = new ArrayList<>();
+        try (Operator operator = new OutputPartitioner(
+                Stage.newBuilder().setRoot(TestRows.createNode(types)).build(),
+                null,
+                new SpillTestContext(directory, 400_000),
+                (_, batch) -> batches.add(Batches.toRows(batch)))) {
+            operator.consume(new PlainRowBatch(Batches.fromRows(types, rows)));
+            operator.flush();
+        }
+        assertThat(batches).isEqualTo(Lists.partition(rows, 16_384));
     }
 
     @Test
