@@ -1,5 +1,6 @@
 package org.skyshard.cli;
 
+import java.util.Locale;
 import org.skyshard.cluster.Settings;
 import picocli.CommandLine;
 
@@ -12,5 +13,10 @@ public final class ByteSizeConverter implements CommandLine.ITypeConverter<Long>
         } catch (IllegalArgumentException failure) {
             throw new CommandLine.TypeConversionException(failure.getMessage());
         }
+    }
+
+    public static String formatBytes(long bytes) {
+        int exponent = Math.clamp((long) Math.log10((double) bytes) / 3, 1, 5);
+        return String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, exponent), " kMGTP".charAt(exponent));
     }
 }

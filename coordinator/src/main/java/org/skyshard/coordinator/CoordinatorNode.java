@@ -7,12 +7,14 @@ import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.Settings;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RunningQueryService;
 import org.skyshard.coordinator.forwarding.PeerService;
 import org.skyshard.coordinator.forwarding.QueryRouter;
 import org.skyshard.coordinator.job.JobManager;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.query.AttachedTables;
+import org.skyshard.coordinator.query.ClusterQueries;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
@@ -31,6 +33,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final QueryRouter router;
     private final PeerService peerService;
     private final JobManager jobs;
+    private final ClusterQueries runningQueries;
     private final ReleaseService releases;
     private final List<BackgroundTask> periodicTasks;
 
@@ -54,6 +57,7 @@ public final class CoordinatorNode implements AutoCloseable {
         this.router = new QueryRouter(runtime, health, queries);
         this.jobs = new JobManager(runtime, clock, preparer, runner, leases, localExecutor.getFetcher());
         this.peerService = new PeerService(runtime, health, router, queries, jobs::openResult);
+        this.runningQueries = new ClusterQueries(runtime, runner.getRegistry());
         this.releases = new ReleaseService(runtime);
         this.periodicTasks = List.of(
                 new BackgroundTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
@@ -86,6 +90,7 @@ public final class CoordinatorNode implements AutoCloseable {
     public void start() {
         runtime.addService(new TaskService(localExecutor));
         runtime.addService(peerService);
+        runtime.addService(runningQueries);
         preparer.warmUp();
         router.start();
         periodicTasks.forEach(BackgroundTask::startWithRun);
@@ -102,6 +107,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public ReleaseService getReleaseService() {
         return releases;
+    }
+
+    public RunningQueryService getRunningQueryService() {
+        return runningQueries;
     }
 
     public JobService getJobService() {

@@ -45,6 +45,7 @@ public final class SegmentReads implements AutoCloseable {
     private final List<Runnable> completionActions = new ArrayList<>();
     private final AtomicInteger finishedReadCount = new AtomicInteger();
     private long bufferBytes;
+    private long totalUsedBytes;
     private volatile boolean closed;
 
     /** @param maximumBufferBytes bounds a segment that is far larger than estimated; the rest is then read on demand */
@@ -56,6 +57,11 @@ public final class SegmentReads implements AutoCloseable {
 
     public int getReadCount() {
         return reads.size();
+    }
+
+    /** Returns the bytes that are read or mapped, without gaps and alignment. */
+    public long getUsedBytes() {
+        return totalUsedBytes;
     }
 
     public long getBufferBytes() {
@@ -154,6 +160,7 @@ public final class SegmentReads implements AutoCloseable {
             ranges.put(part.offset, memory.asSlice(part.offset - offset, part.end - part.offset));
             usedBytes += part.end - part.offset;
         }
+        totalUsedBytes += usedBytes;
         if (buffer != null || throttle.isLimited()) {
             reads.add(new Read(file, source, offset, buffer, usedBytes));
         } else {

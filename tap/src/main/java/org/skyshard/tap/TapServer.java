@@ -18,6 +18,7 @@ import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.tap.admin.QueryRoutes;
 import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.console.ConsoleRoutes;
 import org.skyshard.tap.format.ResultStreamer;
@@ -78,7 +79,9 @@ public final class TapServer implements AutoCloseable {
         return new TapServer(
                 options,
                 new ClusterBackend(runtime, coordinator.getQueryService(), coordinator.getJobService()),
-                List.of(new ReleaseRoutes(coordinator.getReleaseService())));
+                List.of(
+                        new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
+                        new ReleaseRoutes(coordinator.getReleaseService())));
     }
 
     private Router createRouter(

@@ -79,6 +79,10 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Runs the {@code skyshard} command in a new process. */
     public static CommandResult runCommand(String... arguments) throws IOException {
+        return runCommand(Map.of(), arguments);
+    }
+
+    public static CommandResult runCommand(Map<String, String> environment, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
@@ -90,7 +94,7 @@ public final class ProcessCluster implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
         command.addAll(List.of(arguments));
-        return runProcess(command);
+        return runProcess(command, environment);
     }
 
     public Path getDirectory() {
@@ -191,13 +195,15 @@ public final class ProcessCluster implements AutoCloseable {
                 .findProcess()
                 .orElseThrow(() -> new IllegalStateException(nodeId + " is down"))
                 .pid();
-        var _ = runProcess(List.of("sh", "-c", "kill -" + signal + " " + pid)).getSuccessfulOutput();
+        var _ = runProcess(List.of("sh", "-c", "kill -" + signal + " " + pid), Map.of())
+                .getSuccessfulOutput();
     }
 
-    private static CommandResult runProcess(List<String> command) throws IOException {
+    private static CommandResult runProcess(List<String> command, Map<String, String> environment) throws IOException {
         Path errorFile = Files.createTempFile("skyshard", ".log");
-        Process process =
-                new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(errorFile.toFile());
+        builder.environment().putAll(environment);
+        Process process = builder.start();
         try {
             process.getOutputStream().close();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

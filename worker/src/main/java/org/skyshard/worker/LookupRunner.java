@@ -19,6 +19,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.task.ChunkTaskRunner;
 import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.exchange.task.RunningTask;
+import org.skyshard.exchange.task.SliceTimer;
 import org.skyshard.executor.Fragment;
 import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
@@ -114,7 +115,7 @@ final class LookupRunner implements ChunkTaskRunner {
                     planChunks(Arrays.copyOfRange(chunks, index, Math.min(chunks.length, index + PLANNED_CHUNK_COUNT)));
                 }
                 try {
-                    executeChunk(chunk);
+                    SliceTimer.runMeasured(task, () -> executeChunk(chunk));
                 } catch (RuntimeException e) {
                     if (instance.getFailure() != null || task.isStopped()) {
                         throw e;
@@ -146,6 +147,8 @@ final class LookupRunner implements ChunkTaskRunner {
                         return;
                     }
                 }
+            } finally {
+                task.addBytesRead(planned.visit().getBytesRead());
             }
         }
 

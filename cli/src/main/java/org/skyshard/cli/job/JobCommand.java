@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.query.ConnectionOptions;
 import org.skyshard.cli.query.JobWaiter;
@@ -14,6 +16,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.coordinator.api.RunningQueryService.Listing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,16 +46,45 @@ public final class JobCommand {
         private int connectionCount = 8;
     }
 
-    @Command(name = "list", mixinStandardHelpOptions = true, description = "List your jobs, newest first.")
+    @Command(
+            name = "list",
+            mixinStandardHelpOptions = true,
+            description = "List your jobs, newest first. An operator also sees all running queries.")
     void listJobs(
             @Mixin ConnectionOptions connection,
-            @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.")
-                    int limit) {
+            @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.") int limit,
+            @Option(
+                            names = "--running",
+                            description = "List only the running queries of all users, with their costs (operators).")
+                    boolean listsRunning)
+            throws IOException {
         try (TapClient client = connection.createClient()) {
+            if (listsRunning) {
+                RunningQueries.printListing(new RunningQueries(client).fetchListing());
+                return;
+            }
             List<List<String>> rows = client.listJobs(limit).stream()
                     .map(job -> List.of(job.id(), job.phase(), job.creationTime(), job.runId()))
                     .toList();
             TextTable.printRows(List.of("ID", "PHASE", "CREATED", "RUN ID"), rows, System.out);
+            printOtherQueries(client, rows.stream().map(List::getFirst).collect(Collectors.toSet()));
+        }
+    }
+
+    /** Prints the running queries if the caller is an operator, and some are not among {@code listedIds}. */
+    private static void printOtherQueries(TapClient client, Set<String> listedIds) throws IOException {
+        try {
+            Listing listing = new RunningQueries(client).fetchListing();
+            if (!listing.unreachableCoordinators().isEmpty()
+                    || listing.queries().stream().anyMatch(query -> !listedIds.contains(query.id()))) {
+                System.out.println();
+                RunningQueries.printListing(listing);
+            }
+        } catch (SkyshardException e) {
+            // A coordinator that is not upgraded yet answers NOT_FOUND.
+            if (!RunningQueries.isRefusal(e) && e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
         }
     }
 
@@ -98,10 +130,18 @@ public final class JobCommand {
         }
     }
 
-    @Command(name = "cancel", mixinStandardHelpOptions = true, description = "Abort a job that has not finished.")
+    @Command(
+            name = "cancel",
+            mixinStandardHelpOptions = true,
+            description = "Abort a job that has not finished. An operator can cancel any job or synchronous query.")
     void cancelJob(@Mixin ConnectionOptions connection, @Mixin JobArgument argument) {
         try (TapClient client = connection.createClient()) {
-            client.abortJob(argument.getJobId());
+            try {
+                client.abortJob(argument.getJobId());
+            } catch (SkyshardException e) {
+                cancelAsOperator(client, argument.getJobId(), e);
+                return;
+            }
             System.out.println("job " + argument.getJobId() + " is "
                     + client.getJob(argument.getJobId()).phase());
         }
@@ -113,6 +153,19 @@ public final class JobCommand {
             client.deleteJob(argument.getJobId());
             System.out.println("job " + argument.getJobId() + " is deleted");
         }
+    }
+
+    /** Throws {@code ownerFailure}, the failure of the owner's request, unless an operator's request can replace it. */
+    private static void cancelAsOperator(TapClient client, String queryId, SkyshardException ownerFailure) {
+        if (ownerFailure.getCode() != ErrorCode.FORBIDDEN && ownerFailure.getCode() != ErrorCode.NOT_FOUND) {
+            throw ownerFailure;
+        }
+        try {
+            new RunningQueries(client).cancelQuery(queryId);
+        } catch (SkyshardException e) {
+            throw RunningQueries.isRefusal(e) ? ownerFailure : e;
+        }
+        System.out.println("query " + queryId + " is ABORTED");
     }
 
     private static void printField(String name, String value) {

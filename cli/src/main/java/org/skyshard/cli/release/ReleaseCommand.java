@@ -1,5 +1,7 @@
 package org.skyshard.cli.release;
 
+import static org.skyshard.cli.ByteSizeConverter.formatBytes;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -216,10 +218,5 @@ public final class ReleaseCommand {
             System.out.printf(
                     Locale.ROOT, "  %-20s %,17d rows %10s%n", table.name(), table.rows(), formatBytes(table.bytes()));
         }
-    }
-
-    private static String formatBytes(long bytes) {
-        int exponent = Math.clamp((long) Math.log10((double) bytes) / 3, 1, 5);
-        return String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, exponent), " kMGTP".charAt(exponent));
     }
 }

@@ -16,4 +16,5 @@ public record JobOutcome(
         String release,
         long rowCount,
         Duration duration,
+        QueryCost cost,
         @Nullable SkyshardException error) {}

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.common.schema.AttachedTable;
 
 /**
@@ -11,6 +12,7 @@ import org.skyshard.common.schema.AttachedTable;
  * @param rowLimit the greatest number of rows to return (MAXREC)
  * @param uploads tables named {@code TAP_UPLOAD.name}
  * @param defaultRelease the release of unqualified table names; empty for the current one
+ * @param cost accumulates the cost of each execution on this coordinator as it ends
  */
 public record QueryRequest(
         String user,
@@ -18,9 +20,10 @@ public record QueryRequest(
         OptionalLong rowLimit,
         List<AttachedTable> uploads,
         String defaultRelease,
-        RetryBudget retries) {
+        RetryBudget retries,
+        AtomicReference<QueryCost> cost) {
     public QueryRequest(
             String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
-        this(user, sql, rowLimit, uploads, defaultRelease, new RetryBudget());
+        this(user, sql, rowLimit, uploads, defaultRelease, new RetryBudget(), new AtomicReference<>(QueryCost.ZERO));
     }
 }

@@ -260,13 +260,24 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public void abortJob(String jobId) {
+        Map<String, Long> counters = fetchCounters(jobId);
         store.updateCurrentRecord(jobId, record -> {
             if (record.getPhase() == JobRecord.Phase.COMPLETED || record.getPhase() == JobRecord.Phase.ERROR) {
                 throw createPhaseConflict(record.build(), "abort");
             }
             record.setPhase(JobRecord.Phase.ABORTED)
+                    .putAllCounters(counters)
                     .setEndTime(record.getEndTime() == 0 ? context.clock().getMillis() : record.getEndTime());
         });
+    }
+
+    /** Returns no counters if the job's owner is unreachable, which must not prevent an abort. */
+    private Map<String, Long> fetchCounters(String jobId) {
+        try {
+            return getProgress(jobId).counters();
+        } catch (SkyshardException _) {
+            return Map.of();
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -18,6 +19,7 @@ import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.protocol.StoredTable;
 import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.query.QueryPreparer.EarlierRelease;
+import org.skyshard.coordinator.query.QueryRegistry;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
@@ -144,15 +146,23 @@ final class JobRun implements Runnable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        EarlierRelease earlierRelease = record.getManifestHash().isEmpty()
-                ? null
-                : new EarlierRelease(record.getRelease(), record.getManifestHash());
         Checkpointer.SavedState saved =
                 checkpointer.restoreState(record, System.nanoTime() - startNanos < CHECKPOINT_TIMEOUT.toNanos());
         JobRequest request = context.files().readRequest(record);
-        try (Subscription _ = context.uploadBudget().reserveUploads(request.getUploadsList());
-                PreparedQuery planned =
-                        context.preparer().prepareQuery(readUploads(record, request), id, earlierRelease)) {
+        try (Subscription _ = context.uploadBudget().reserveUploads(request.getUploadsList())) {
+            executeQuery(record, readUploads(record, request), saved);
+        }
+    }
+
+    private void executeQuery(JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved)
+            throws InterruptedException {
+        EarlierRelease earlierRelease = record.getManifestHash().isEmpty()
+                ? null
+                : new EarlierRelease(record.getRelease(), record.getManifestHash());
+        long ageMillis = context.clock().getMillis() - record.getCreationTime();
+        try (QueryRegistry.Registration registration =
+                        context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
+                PreparedQuery planned = context.preparer().prepareQuery(request, record.getId(), earlierRelease)) {
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
@@ -161,7 +171,8 @@ final class JobRun implements Runnable {
                                 lease.key(),
                                 query,
                                 saved == null ? ExecutionSnapshot.getDefaultInstance() : saved.snapshot(),
-                                observer);
+                                observer,
+                                registration);
             }
         }
     }

@@ -8,6 +8,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.exchange.Failures;
 
@@ -50,6 +51,7 @@ record JobViews(JobFiles files) {
                 record.getRelease(),
                 record.getRowCount(),
                 Duration.ofMillis(Math.max(0, record.getEndTime() - record.getCreationTime())),
+                QueryCost.readCounters(record.getCountersMap()),
                 switch (record.getPhase()) {
                     case COMPLETED -> null;
                     case ERROR -> Failures.toException(record.getError());

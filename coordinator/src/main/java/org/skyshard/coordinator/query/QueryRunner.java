@@ -43,6 +43,7 @@ public final class QueryRunner {
     private final PartialLeases leases;
     private final AdmissionQueue admission;
     private final SchedulerSettings settings;
+    private final QueryRegistry registry;
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
     private final InlineBudget inlineBudget;
@@ -69,6 +70,7 @@ public final class QueryRunner {
         this.attachedTables = attachedTables;
         this.leases = leases;
         this.admission = admission;
+        this.registry = new QueryRegistry(runtime.getConfiguration().settings());
         this.inlineBudget = new InlineBudget(runtime.getConfiguration().memoryBytes() / 8);
         runtime.getCounters().registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits =
@@ -79,6 +81,10 @@ public final class QueryRunner {
         this.bulkLocator = new IdLocator(runtime, health, settings, Lane.BULK);
         this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
         this.scanCount = runtime.getCounters().getCounter("scan_queries");
+    }
+
+    public QueryRegistry getRegistry() {
+        return registry;
     }
 
     private static SchedulerSettings readSettings(Settings settings) {
@@ -117,7 +123,11 @@ public final class QueryRunner {
      * releases {@code key} in the {@link PartialLeases}.
      */
     public QueryOutput runQuery(
-            QueryKey key, PreparedQuery query, ExecutionSnapshot snapshot, ExecutionObserver observer)
+            QueryKey key,
+            PreparedQuery query,
+            ExecutionSnapshot snapshot,
+            ExecutionObserver observer,
+            QueryRegistry.Registration registration)
             throws InterruptedException {
         Map<Integer, StageChunks> stageChunks = chunkSelector.selectChunks(query);
         boolean interactive = QueryClassifier.isInteractive(query, stageChunks);
@@ -135,7 +145,7 @@ public final class QueryRunner {
             attachedTables.addRouter(key, new ReleaseRouter(query.getPinnedRelease(), chunkSelector, bulkLocator));
         }
         try {
-            return new Run(key, query, stageChunks, explanation, snapshot, observer).execute(interactive);
+            return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);
         } finally {
             attachedTables.removeQuery(key);
         }
@@ -154,6 +164,7 @@ public final class QueryRunner {
         private final Map<Integer, StageChunks> stageChunks;
         private final Explanation explanation;
         private final ExecutionObserver observer;
+        private final QueryRegistry.Registration registration;
         private ExecutionSnapshot snapshot;
 
         Run(
@@ -162,13 +173,15 @@ public final class QueryRunner {
                 Map<Integer, StageChunks> stageChunks,
                 Explanation explanation,
                 ExecutionSnapshot snapshot,
-                ExecutionObserver observer) {
+                ExecutionObserver observer,
+                QueryRegistry.Registration registration) {
             this.explanation = explanation;
             this.key = key;
             this.query = query;
             this.stageChunks = stageChunks;
             this.snapshot = snapshot;
             this.observer = observer;
+            this.registration = registration;
         }
 
         QueryOutput execute(boolean interactive) throws InterruptedException {
@@ -199,6 +212,7 @@ public final class QueryRunner {
                 ExhaustedScans.Action action;
                 try (AdmissionQueue.Ticket ticket = admission.enqueue(query.user())) {
                     observer.handleQueued(ticket);
+                    registration.setQueued(true);
                     ticket.awaitAdmission();
                     return driveExecution(false);
                 } catch (SkyshardException e) {
@@ -226,6 +240,7 @@ public final class QueryRunner {
 
         private QueryOutput driveExecution(boolean interactive) throws InterruptedException {
             observer.handleAdmitted();
+            registration.setQueued(false);
 
             HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
                     stageChunks, runtime.getMembership().getWorkers().size()));
@@ -272,6 +287,7 @@ public final class QueryRunner {
                 observer.handleSuspended(snapshot);
                 throw e;
             } finally {
+                registration.recordCost(execution);
                 execution.cancel();
             }
         }
@@ -293,6 +309,8 @@ public final class QueryRunner {
                     runStep(interactive, () -> {
                         execution.advance();
                         observer.handleProgress(execution);
+                        registration.recordCost(execution);
+                        registration.checkTimeLimit(execution);
                     });
                     // Thousands of lookups can be waiting for workers that are down.
                     long nanos = System.nanoTime();

@@ -81,7 +81,15 @@ public final class SynchronousQueries implements QueryService {
                         + Long.toHexString(random.nextLong()))
                 .build();
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), null)) {
-            QueryOutput output = runQuery(key, query);
+            QueryRegistry.Registration registration =
+                    runner.getRegistry().registerSynchronousQuery(key.getId(), request);
+            QueryOutput output;
+            try {
+                output = runQuery(key, query, registration);
+            } finally {
+                // Unlike try-with-resources, this lets the cancellation's exception replace the interruption's.
+                registration.close();
+            }
             return new StreamedResult(
                     query.releaseName(),
                     output.columns(),
@@ -96,14 +104,20 @@ public final class SynchronousQueries implements QueryService {
         }
     }
 
-    private QueryOutput runQuery(QueryKey key, PreparedQuery query) throws InterruptedException {
+    private QueryOutput runQuery(QueryKey key, PreparedQuery query, QueryRegistry.Registration registration)
+            throws InterruptedException {
         try {
-            return runner.runQuery(key, query, ExecutionSnapshot.getDefaultInstance(), new ExecutionObserver() {
-                @Override
-                public void handleProgress(QueryExecution execution) {
-                    checkRelease(query);
-                }
-            });
+            return runner.runQuery(
+                    key,
+                    query,
+                    ExecutionSnapshot.getDefaultInstance(),
+                    new ExecutionObserver() {
+                        @Override
+                        public void handleProgress(QueryExecution execution) {
+                            checkRelease(query);
+                        }
+                    },
+                    registration);
         } catch (SkyshardException e) {
             if (e.getCode().isRetryable() || e.getCode() == ErrorCode.CHUNKS_UNAVAILABLE) {
                 checkRelease(query);

@@ -2,8 +2,9 @@ package org.skyshard.coordinator.schedule;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.skyshard.coordinator.api.QueryCost;
 
-/** Counts the retries and other irregular events of one query. A counter that is zero is absent. */
+/** Counts the cost, the retries and other irregular events of one query. A counter that is zero is absent. */
 final class ExecutionCounters {
     private final Map<String, Long> values = new TreeMap<>();
 
@@ -21,5 +22,9 @@ final class ExecutionCounters {
 
     Map<String, Long> getValues() {
         return new TreeMap<>(values);
+    }
+
+    QueryCost getCost() {
+        return QueryCost.readCounters(values);
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
@@ -145,7 +146,14 @@ public final class QueryExecution {
         return stallNanos >= 0 && stallNanos < nanos - task.startNanos;
     }
 
+    /** Includes the executions that this one continues. */
+    public QueryCost getCost() {
+        return counters.getCost();
+    }
+
     public void handleEvent(Task task, TaskEvent event) {
+        counters.add(QueryCost.PROCESSOR_COUNTER, event.getProcessorNanos());
+        counters.add(QueryCost.BYTES_COUNTER, event.getBytesRead());
         if (!task.active) {
             return;
         }

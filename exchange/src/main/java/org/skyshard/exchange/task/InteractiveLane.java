@@ -85,7 +85,7 @@ final class InteractiveLane implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private static long getCpuNanos() {
+    static long getCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 

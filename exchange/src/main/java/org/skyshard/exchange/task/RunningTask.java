@@ -3,6 +3,7 @@ package org.skyshard.exchange.task;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ public final class RunningTask implements FragmentContext {
     private final QueryScope scope;
     private final SealInterval sealInterval;
     private final AtomicBoolean holdsIsolationPermit = new AtomicBoolean();
+    private final LongAdder unreportedNanos = new LongAdder();
+    private final LongAdder unreportedBytes = new LongAdder();
     private volatile boolean started;
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
@@ -233,6 +236,15 @@ public final class RunningTask implements FragmentContext {
         backlogNanos = newBacklogNanos;
     }
 
+    /** Adds to the cost that the next event reports. */
+    public void addProcessorNanos(long nanos) {
+        unreportedNanos.add(nanos);
+    }
+
+    public void addBytesRead(long byteCount) {
+        unreportedBytes.add(byteCount);
+    }
+
     public boolean isStopped() {
         return stopped;
     }
@@ -273,6 +285,7 @@ public final class RunningTask implements FragmentContext {
     private synchronized void sendEvent(TaskEvent.Builder event) {
         if (!stopped) {
             eventNanos = System.nanoTime();
+            event.setProcessorNanos(unreportedNanos.sumThenReset()).setBytesRead(unreportedBytes.sumThenReset());
             LongSupplier backlog = backlogNanos;
             if (backlog != null) {
                 event.setBacklogNanos(backlog.getAsLong());
@@ -290,7 +303,7 @@ public final class RunningTask implements FragmentContext {
             stop(TaskEvent.newBuilder().setDemoted(true));
         }
         Runnable overrun = overrunListener;
-        if (overrun != null && SliceTimer.hasOverrun(this)) {
+        if (SliceTimer.hasOverrun(this) && overrun != null) {
             overrun.run();
             stop(TaskEvent.newBuilder());
         }

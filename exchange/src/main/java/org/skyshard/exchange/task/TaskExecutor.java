@@ -176,8 +176,10 @@ public final class TaskExecutor implements AutoCloseable {
         long startNanos = System.nanoTime();
         try (PartialWriter writer = task.createWriter();
                 FragmentInstance instance = fragment.createInstance(writer)) {
-            instance.executeUnit(unit);
-            instance.flush();
+            SliceTimer.runMeasured(task, () -> {
+                instance.executeUnit(unit);
+                instance.flush();
+            });
             task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
         }
     }

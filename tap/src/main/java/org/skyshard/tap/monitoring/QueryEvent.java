@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobOutcome;
+import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.QueryResult;
 
 /** One line of the query log. The request's thread fills it in, and then hands it to the log. */
@@ -39,6 +40,7 @@ public final class QueryEvent {
     private long rowCount;
     private long byteCount;
     private long durationNanos;
+    private QueryCost cost = QueryCost.ZERO;
     private String outcome = "OK";
     private String error = "";
 
@@ -55,12 +57,17 @@ public final class QueryEvent {
         event.jobId = job.id();
         event.release = job.release();
         event.rowCount = job.rowCount();
+        event.cost = job.cost();
         return event;
     }
 
     public void setParameters(Map<String, String> parameters) {
         sql = truncateText(parameters.getOrDefault("QUERY", ""));
         runId = parameters.getOrDefault("RUNID", "");
+    }
+
+    public void setCost(QueryCost cost) {
+        this.cost = cost;
     }
 
     public void setJobId(String jobId) {
@@ -108,6 +115,10 @@ public final class QueryEvent {
         json.writeNumberField("duration_micros", durationNanos / 1000);
         json.writeNumberField("row_count", rowCount);
         json.writeNumberField("byte_count", byteCount);
+        if (kind == Kind.SYNC || kind == Kind.JOB_END) {
+            json.writeNumberField("processor_micros", cost.processorNanos() / 1000);
+            json.writeNumberField("bytes_read", cost.bytesRead());
+        }
         writeOptionalField(json, "release", release);
         writeOptionalField(json, "job_id", jobId);
         writeOptionalField(json, "run_id", runId);

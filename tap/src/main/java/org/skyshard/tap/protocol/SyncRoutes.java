@@ -2,6 +2,7 @@ package org.skyshard.tap.protocol;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -63,6 +64,15 @@ public final class SyncRoutes implements Routes {
                 query.rowLimit(),
                 context.uploadReader().readUploads(call),
                 parameters.getOrDefault("RELEASE", ""));
+        try {
+            sendResult(call, event, query, request);
+        } finally {
+            event.setCost(Objects.requireNonNull(request.cost().get()));
+        }
+    }
+
+    private void sendResult(HttpCall call, QueryEvent event, QueryParameters query, QueryRequest request)
+            throws IOException {
         while (true) {
             QueryResult source = disconnectMonitor.runWhileConnected(
                     call,

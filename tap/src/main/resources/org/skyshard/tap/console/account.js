@@ -11,6 +11,7 @@ const secret = getElement("secret", HTMLInputElement);
 
 /** @param {User} user @returns {void} */
 export function showAccount(user) {
+  getElement("show-running", HTMLButtonElement).hidden = !user.operator;
   button.hidden = user.anonymous && user.operator;
   button.textContent = user.anonymous ? "Sign in" : `Sign out ${user.name}`;
   button.onclick = () => {

@@ -8,6 +8,7 @@ import { createClickHandler, formatDuration, getElement } from "./dom.js";
 import { getQuery } from "./editor.js";
 import { hasActiveJob, refreshJobs, rememberJob, setJobListener } from "./jobs.js";
 import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
+import "./running.js";
 import { refreshHealth } from "./sky-map.js";
 import { readResult } from "./votable.js";
 

@@ -24,10 +24,6 @@ import org.skyshard.testing.ProcessCluster;
 
 /** Drives the console in Chromium as the anonymous user of a cluster that has accounts. */
 class ConsoleTest {
-    /** Runs for hours. */
-    private static final String SLOW_QUERY =
-            "SELECT SUM(SIN(a.ra * b.ra * c.ra)) FROM dr1.object a, dr1.object b, dr1.object c";
-
     @TempDir
     static Path directory;
 
@@ -72,7 +68,7 @@ class ConsoleTest {
     void submitsAbortsAndDeletesOneJob() {
         runQuery("SELECT absent");
         browser.waitForText("#result-status", "failed");
-        browser.typeText("#sql", SLOW_QUERY);
+        browser.typeText("#sql", SampleReleases.SLOW_QUERY);
         browser.doubleClickElement("#submit");
         browser.waitForText("#result-status", "Submitted job");
         assertThat(browser.findElement("#error").isDisplayed()).isFalse();
@@ -142,6 +138,20 @@ class ConsoleTest {
         signIn(operatorToken);
         browser.clickElement("#older-jobs");
         browser.waitForText("#jobs .job:nth-child(21)", "SELECT 0");
+    }
+
+    @Test
+    void cancelsTheJobOfAnotherUser() {
+        browser.typeText("#sql", SampleReleases.SLOW_QUERY);
+        browser.clickElement("#submit");
+        browser.waitForText(".job", "EXECUTING");
+        assertThat(browser.findElement("#show-running").isDisplayed()).isFalse();
+        signIn(operatorToken);
+        browser.clickElement("#show-running");
+        browser.waitForText("#running-rows", "job anonymous EXECUTING");
+        browser.clickElement("#running-rows button");
+        browser.getConfirmation().accept();
+        browser.waitForText("#running-message", "No query is running");
     }
 
     @ParameterizedTest

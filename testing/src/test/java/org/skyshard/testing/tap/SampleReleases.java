@@ -10,6 +10,10 @@ import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
 
 final class SampleReleases {
+    /** Runs for hours. */
+    static final String SLOW_QUERY =
+            "SELECT SUM(SIN(a.ra * b.ra * c.ra)) FROM dr1.object a, dr1.object b, dr1.object c";
+
     static final String MARKUP = "<img src=x>&amp;]]>";
 
     private SampleReleases() {}

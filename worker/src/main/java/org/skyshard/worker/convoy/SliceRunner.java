@@ -50,6 +50,7 @@ final class SliceRunner {
             Rider rider = run.riders.get(riderIndexes.get(i));
             riderNanos.add(instances.get(i).getExecutionNanos() - previousNanos[i]);
             rider.addExecutionNanos(riderNanos.getLast());
+            rider.getTask().running.addProcessorNanos(riderNanos.getLast());
             rider.getTask().running.recordProgress();
             SkyshardException failure = instances.get(i).getFailure();
             if (failure != null) {

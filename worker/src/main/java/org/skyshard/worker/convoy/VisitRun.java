@@ -62,6 +62,8 @@ final class VisitRun {
         ScanSegment segment = Objects.requireNonNull(scan)
                 .planSegment(index, rider -> riders.get(rider).isActive());
         segments.put(index, segment);
+        long bytesPerRider = segment.reads().getUsedBytes() / riders.size();
+        riders.forEach(rider -> rider.getTask().running.addBytesRead(bytesPerRider));
         return segment;
     }
 

@@ -1,0 +1,107 @@
+package org.skyshard.coordinator.query;
+
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.QueryCost;
+import org.skyshard.coordinator.api.RunningQueryService;
+import org.skyshard.coordinator.protocol.CancelQueryRequest;
+import org.skyshard.coordinator.protocol.CancelQueryResponse;
+import org.skyshard.coordinator.protocol.ListQueriesRequest;
+import org.skyshard.coordinator.protocol.QueryRegistryServiceGrpc;
+import org.skyshard.coordinator.protocol.QuerySummaries;
+import org.skyshard.coordinator.protocol.QuerySummary;
+
+/** Serves this coordinator's {@link QueryRegistry}, and combines those of all coordinators. Thread-safe. */
+public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistryServiceImplBase
+        implements RunningQueryService {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+    private final NodeRuntime runtime;
+    private final QueryRegistry registry;
+
+    public ClusterQueries(NodeRuntime runtime, QueryRegistry registry) {
+        this.runtime = runtime;
+        this.registry = registry;
+    }
+
+    @Override
+    public Listing listQueries() {
+        List<RunningQuery> queries = new ArrayList<>();
+        List<String> unreachableIds = new ArrayList<>();
+        for (var response : callCoordinators(stub -> stub.listQueries(ListQueriesRequest.getDefaultInstance()))) {
+            response.getValue()
+                    .ifPresentOrElse(
+                            summaries -> summaries
+                                    .getQueriesList()
+                                    .forEach(summary -> queries.add(convertSummary(summary, response.getKey()))),
+                            () -> unreachableIds.add(response.getKey()));
+        }
+        queries.sort(Comparator.comparingLong(RunningQuery::ageMillis).reversed());
+        return new Listing(queries, unreachableIds);
+    }
+
+    @Override
+    public void listQueries(ListQueriesRequest request, StreamObserver<QuerySummaries> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> QuerySummaries.newBuilder()
+                        .addAllQueries(registry.listQueries())
+                        .build());
+    }
+
+    @Override
+    public boolean cancelSynchronousQuery(String queryId) {
+        CancelQueryRequest request =
+                CancelQueryRequest.newBuilder().setId(queryId).build();
+        return callCoordinators(stub -> stub.cancelQuery(request).getCancelled()).stream()
+                .anyMatch(response -> response.getValue().orElse(false));
+    }
+
+    @Override
+    public void cancelQuery(CancelQueryRequest request, StreamObserver<CancelQueryResponse> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> CancelQueryResponse.newBuilder()
+                        .setCancelled(registry.cancelSynchronousQuery(request.getId()))
+                        .build());
+    }
+
+    /** Returns each coordinator's ID and its response, which is empty if the call failed. */
+    private <T> List<Map.Entry<String, Optional<T>>> callCoordinators(
+            Function<QueryRegistryServiceGrpc.QueryRegistryServiceBlockingStub, T> call) {
+        return Concurrency.mapInParallel(runtime.getMembership().getCoordinators(), node -> {
+            try {
+                var stub = QueryRegistryServiceGrpc.newBlockingStub(
+                                runtime.getChannels().getChannel(node, Lane.INTERACTIVE))
+                        .withDeadlineAfter(CALL_TIMEOUT);
+                return Map.entry(node.id(), Optional.of(RpcErrors.invokeCall(() -> call.apply(stub))));
+            } catch (SkyshardException _) {
+                return Map.entry(node.id(), Optional.<T>empty());
+            }
+        });
+    }
+
+    private static RunningQuery convertSummary(QuerySummary summary, String coordinatorId) {
+        return new RunningQuery(
+                summary.getId(),
+                summary.getJob() ? "job" : "sync",
+                summary.getUser(),
+                coordinatorId,
+                summary.getQueued() ? JobPhase.QUEUED : JobPhase.EXECUTING,
+                summary.getAgeMillis(),
+                new QueryCost(summary.getProcessorNanos(), summary.getBytesRead()),
+                summary.getSql());
+    }
+}

@@ -1,0 +1,132 @@
+package org.skyshard.coordinator.query;
+
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.Settings;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryCost;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.protocol.QuerySummary;
+import org.skyshard.coordinator.schedule.QueryExecution;
+
+/** The queued and executing queries of this coordinator, with their costs and time limits. Thread-safe. */
+public final class QueryRegistry {
+    private static final int MAXIMUM_LISTED_COUNT = 1000;
+    private static final int MAXIMUM_SQL_LENGTH = 1000;
+
+    private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
+    private final Duration syncTimeLimit;
+    private final Duration jobTimeLimit;
+
+    public QueryRegistry(Settings settings) {
+        syncTimeLimit = settings.getDuration("query.sync_time_limit", Duration.ZERO);
+        jobTimeLimit = settings.getDuration("job.time_limit", Duration.ZERO);
+    }
+
+    /** Registers the calling thread's synchronous query, which a cancellation interrupts. */
+    Registration registerSynchronousQuery(String queryId, QueryRequest request) {
+        return addRegistration(new Registration(queryId, request, false, 0));
+    }
+
+    public Registration registerJob(String jobId, QueryRequest request, long ageMillis) {
+        return addRegistration(new Registration(jobId, request, true, Math.max(0, ageMillis)));
+    }
+
+    private Registration addRegistration(Registration registration) {
+        registrations.add(registration);
+        return registration;
+    }
+
+    /** With more than {@link #MAXIMUM_LISTED_COUNT} queries, prefers executing ones and then older ones. */
+    List<QuerySummary> listQueries() {
+        return registrations.stream()
+                .map(Registration::createSummary)
+                .sorted(Comparator.comparing(QuerySummary::getQueued)
+                        .thenComparingLong(summary -> -summary.getAgeMillis()))
+                .limit(MAXIMUM_LISTED_COUNT)
+                .toList();
+    }
+
+    boolean cancelSynchronousQuery(String queryId) {
+        return registrations.stream()
+                .anyMatch(query -> !query.isJob && query.id.equals(queryId) && query.cancelQuery());
+    }
+
+    /** One query. Only its own thread updates and closes it. */
+    public final class Registration implements AutoCloseable {
+        private final Thread thread = Thread.currentThread();
+        private final String id;
+        private final QueryRequest request;
+        private final boolean isJob;
+        private final long creationNanos;
+        private volatile boolean queued;
+        private volatile QueryCost cost = QueryCost.ZERO;
+        private boolean cancelled;
+        private boolean closed;
+
+        private Registration(String id, QueryRequest request, boolean isJob, long ageMillis) {
+            this.id = id;
+            this.request = request;
+            this.isJob = isJob;
+            creationNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        }
+
+        void setQueued(boolean isQueued) {
+            queued = isQueued;
+        }
+
+        void recordCost(QueryExecution execution) {
+            cost = execution.getCost();
+        }
+
+        void checkTimeLimit(QueryExecution execution) {
+            Duration limit = isJob ? jobTimeLimit : syncTimeLimit;
+            if (!limit.isZero()
+                    && limit.minusNanos(execution.getProgress().elapsedNanos()).isNegative()) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the query exceeded the execution time limit of " + (double) limit.toMillis() / 1000 + " s ("
+                                + (isJob ? "job.time_limit)" : "query.sync_time_limit); submit it as a job"));
+            }
+        }
+
+        private QuerySummary createSummary() {
+            return QuerySummary.newBuilder()
+                    .setId(id)
+                    .setJob(isJob)
+                    .setUser(request.user())
+                    .setQueued(queued)
+                    .setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNanos))
+                    .setProcessorNanos(cost.processorNanos())
+                    .setBytesRead(cost.bytesRead())
+                    .setSql(Ascii.truncate(request.sql(), MAXIMUM_SQL_LENGTH, "..."))
+                    .build();
+        }
+
+        private synchronized boolean cancelQuery() {
+            if (!closed) {
+                cancelled = true;
+                thread.interrupt();
+            }
+            return cancelled;
+        }
+
+        /** After a cancellation, clears the interrupt flag, which would fail the response, and throws CANCELLED. */
+        @Override
+        public synchronized void close() {
+            closed = true;
+            registrations.remove(this);
+            request.cost().accumulateAndGet(cost, QueryCost::addCost);
+            if (cancelled) {
+                Thread.interrupted();
+                throw new SkyshardException(ErrorCode.CANCELLED, "an operator cancelled the query");
+            }
+        }
+    }
+}
