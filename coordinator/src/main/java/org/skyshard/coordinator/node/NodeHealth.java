@@ -49,6 +49,7 @@ public final class NodeHealth {
         this.runtime = runtime;
         this.localId = runtime.getConfiguration().id();
         this.stalledWorkers = new StalledWorkers(runtime);
+        runtime.getCounters().registerGauge("silent_nodes", probeStartNanos::size);
     }
 
     public StalledWorkers getStalledWorkers() {

@@ -1,7 +1,10 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -51,6 +54,7 @@ public final class RunningTask implements FragmentContext {
     private final LongAdder unreportedNanos = new LongAdder();
     private final LongAdder unreportedBytes = new LongAdder();
     private volatile boolean started;
+    private volatile boolean holdsScanPermit;
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
     private volatile boolean scanning;
@@ -97,10 +101,24 @@ public final class RunningTask implements FragmentContext {
 
     /** Waits until no other isolated task runs, and tells the owner that a crash would now be this task's. */
     void beginIsolatedRun() {
-        executor.isolationPermit.acquireUninterruptibly();
+        acquirePermit(executor.isolationPermit);
         holdsIsolationPermit.set(true);
         started = true;
         sendEvent(TaskEvent.newBuilder());
+    }
+
+    /** Waits until the node has memory for one more scan task. */
+    void acquireScanPermit() {
+        acquirePermit(executor.scanPermits);
+        holdsScanPermit = true;
+    }
+
+    private void acquirePermit(Semaphore permits) {
+        while (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofSeconds(1))) {
+            if (stopped) {
+                throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped while it waited for a permit");
+            }
+        }
     }
 
     private void endIsolatedRun() {
@@ -200,6 +218,9 @@ public final class RunningTask implements FragmentContext {
     public void finish(boolean requestsChunks) {
         stop(TaskEvent.newBuilder().setRequestsChunks(requestsChunks));
         endIsolatedRun();
+        if (holdsScanPermit) {
+            executor.scanPermits.release();
+        }
         executor.removeTask(this);
         executor.scopes.removeTask(scope, fencing);
     }

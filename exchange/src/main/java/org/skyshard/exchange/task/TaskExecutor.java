@@ -33,6 +33,7 @@ import org.skyshard.plan.Stage;
  * priority that the operating system shares out, so that a long merge delays no short one.
  */
 public final class TaskExecutor implements AutoCloseable {
+    private static final int MINIMUM_SCAN_PERMIT_COUNT = 288;
     private static final long HEARTBEAT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     final QueryScopes scopes;
@@ -42,6 +43,9 @@ public final class TaskExecutor implements AutoCloseable {
 
     final LongAdder otherProgressCount = new LongAdder();
     final Semaphore isolationPermit = new Semaphore(1, true);
+
+    /** A scan task needs about 1 MiB that cannot spill, and as much again for each thread. */
+    final Semaphore scanPermits;
 
     private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
@@ -61,6 +65,12 @@ public final class TaskExecutor implements AutoCloseable {
         int coreCount = runtime.getConfiguration().coreCount();
         this.scopes = new QueryScopes(runtime);
         this.tables = tables;
+        this.scanPermits = new Semaphore(
+                Math.max(
+                        MINIMUM_SCAN_PERMIT_COUNT,
+                        (int) (runtime.getConfiguration().memoryBytes() >> 20)
+                                / (1 + runtime.getConfiguration().coreCount())),
+                true);
         this.inputBuffers = new InputBuffers(runtime.getConfiguration().memoryBytes() / 4);
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(runtime, scopes);
@@ -121,6 +131,9 @@ public final class TaskExecutor implements AutoCloseable {
         Stage stage = task.getStage();
         Fragment fragment = null;
         try {
+            if (stage.getKind() == Stage.Kind.CHUNKS && !task.getRequest().getInteractive()) {
+                task.acquireScanPermit();
+            }
             if (task.getRequest().getIsolated()) {
                 task.beginIsolatedRun();
             }

@@ -102,6 +102,10 @@ class CoordinatorPartitionTest {
     @AfterEach
     void healPartition() {
         isUnreachable = _ -> false;
+        // A probe that was sent into the partition stays unanswered until its deadline, which would affect the next
+        // test.
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> runtime.getCounters().createSnapshot().get("silent_nodes") == 0);
         await().atMost(Duration.ofMinutes(1)).until(() -> {
             long reroutedCount = getCount("forwarded_requests") + getCount("redirected_queries");
             assertThat(client.fetchRows(lookup)).containsExactly(List.of(objectId));

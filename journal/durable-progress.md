@@ -1,0 +1,63 @@
+# Progress that outlasts faults
+
+## Problem
+
+A single pass survived the death of a worker, but little else survived. Workers deleted partial results at startup and two minutes after the last
+lease renewal, six seconds of silence revoked all of a worker's output, and every revocation reset all later stages. A rolling restart repeated
+85-110% of a pass, and a worker that paused for 9 s every 28 s kept a large GROUP BY from ever finishing. This entry replaces the sections of
+[ledger.md](ledger.md) on revocation and on the seal interval.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| Did a rerun give the same rows? | A checksum of all output; a rule on the plan. | Both. Partial aggregates fold other chunks together in a rerun, so their bytes always differ, and the rule covers them for free. Only limits and windows pay for a checksum. |
+| Sync partial files? | About 24 disk operations for each seal, or 1,900 per second for 80 jobs, by arithmetic. | No. The kernel writes them back within about 30 s, and sizes and checksums find the rest. |
+| How long to wait for a holder? | A fixed time is too long for a scan of 50 ms and too short for one of hours. | It follows the query's age, as the cost of the rerun does. |
+| When may a worker delete a job's files? | A longer lease only moves the limit. | When a coordinator confirms that the job has ended. |
+| Seal interval | 2% of the age gives about 170 partials for each task of eight hours, most of them early, where they protect least. | 1.5% of the expected duration, at most 5 minutes: about 96. |
+| Checkpoints | Whole ones were paced at 256 KiB/s, so 4 MB of medians lagged by 16 s. | A checkpoint refers to the partials in earlier files. |
+
+A checkpoint used to apply only to an equal plan. The plan depends on the number of workers, so a lost machine and then a takeover would have
+discarded everything. The job now continues with the stored plan.
+
+## Replicating the output of long queries
+
+The first guess was that rerunning a lost worker's share, 1/300 of the work, is negligible. It is in work, but not in time: only its 20 peers
+have those chunks, so they need half an hour while 280 workers idle, and the next loss can arrive before the shuffle ends. Simulated, with
+a loss every hour and 8.29 h without faults:
+
+| design | seeds | hours | chunk executions |
+| --- | --- | --- | --- |
+| Rerun only (9d99069), second replicas on 10 peers by a mistake in the model | 1 | did not end in 24 | |
+| Rerun only, 20 peers | 10 | 9.14 to 13.19 | +1.7 to 3.2% |
+| One replica every 10 minutes, from an age of 30 minutes | 8 | 8.53 to 8.74 | +0.11 to 0.17% |
+
+The model does not charge for the copies. A shuffle of 40 TB adds 4.6 MB/s of writes to each worker, and an aggregate almost nothing. Shorter
+queries are not replicated, because a loss during one is rare and costs under two minutes.
+
+## Shuffles
+
+Listing every partial would put 200,000 entries in each request at 40 TB. The files of one producer now share an entry, as a compressed set of file
+numbers: 20 kB for a request, or 140 kB with replicas. A physical merge on each producer was rejected by arithmetic: for 133 GB and 9,600 partitions at
+125 MiB/s and 3,000 operations per second, merging and reading take 53 minutes, and reading the sorted runs in pieces of 20 kB takes 36. On hard disks
+the merge would win. In one profile of `COUNT(DISTINCT detection_id)` over 20 million rows on 4 workers, the exchange and its network threads had 12% of the samples.
+
+## What the tests found
+
+| finding | how | change |
+| --- | --- | --- |
+| Missing rows. Consumer tasks now outlast a revocation, so a hedge or a transfer could start from an input that was incomplete. | 1 of 10,000 simulated schedules, before the change was committed | A request cannot be built from an incomplete input. |
+| SIGTERM made a worker report its rejected threads as an internal error, which failed a job. | The rolling restart of `repeated-work` | A closing worker sends no events. |
+| 200 jobs filled three disks of 700 MB, and all waited for each other: none finished in 254 s. | Local processes | The younger half discard their output. All finished in 260 s. |
+| In that run the chunks of full workers moved to their replicas as further tasks, over 1,000 on one worker, and one worker ran out of heap. | The same | A worker limits its scan tasks by its heap. |
+| A job failed for having lost 8 coordinators, although pauses and partitions were counted among them. | A fault about every 15 s, and passes of over an hour | An owner that finds itself alive withdraws the count. That run was stopped after 20 minutes, since no job was near its end. |
+
+## Cost
+
+The survey day with 80 scans on 8 workers of 2 cores, 600,000 objects and 10 MiB/s for each worker, on an idle machine of 32 cores, in three alternating
+runs: 10,298 to 10,425 scans per hour before 9d99069 and 10,324 to 10,554 with it, at 361 to 386 and 351 to 383 s of processor time.
+
+1,000 jobs with large states (medians, distinct counts, 200,000 groups) on 6 workers of 1.5 GB took 60 s with 128 scan slots, without a heap error. With the
+default of 360 they did not finish within the limit of about 70 s. Collections took a third of the workers' time even so, and the p99 of lookups in those cold processes was
+113 to 127 ms for one row and 178 to 266 ms for ID lists.
