@@ -100,7 +100,7 @@ only changes the checksum; page headers keep Parquet's CRC-32. In the mix the ch
 One row in 250 still needs every page copied and checked. A column that two queries read in one batch is decoded whole for
 the next 64 batches, so the mix neither gains nor loses.
 
-Splitting bytes with compression, for smaller files, remains unbuilt.
+Splitting bytes with compression, for smaller files, was built later ([split-floats.md](split-floats.md)).
 
 ## Cold lookups
 A lookup read its pages one after another, so on a busy disk it waited in the queue once for each column and chunk. It now

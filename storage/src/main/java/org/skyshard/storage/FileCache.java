@@ -73,7 +73,8 @@ final class FileCache implements AutoCloseable {
     /** Evicts the file, so that the next read opens its repaired replacement, and returns the exception to throw. */
     SkyshardException reportFailure(String name, IOException cause) {
         if (cause instanceof ClosedByInterruptException) {
-            return new SkyshardException(ErrorCode.CANCELLED, "interrupted while reading " + name, cause);
+            // A worker that shuts down interrupts its reads, and another replica can take over.
+            return new SkyshardException(ErrorCode.UNAVAILABLE, "interrupted while reading " + name, cause);
         }
         if (cause instanceof FileSystemException && !(cause instanceof NoSuchFileException)) {
             // For example too many open files, or no direct I/O on this file system: replacing the file would not help.

@@ -186,7 +186,7 @@ class ChunkStoreTest {
             assertThatThrownBy(() -> readColumn(visit.getTable("star"), 1))
                     .isInstanceOfSatisfying(
                             SkyshardException.class,
-                            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CANCELLED));
+                            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
             assertThat(Thread.interrupted()).isTrue();
             assertThat(readColumn(visit.getTable("star"), 1)).isEqualTo(expected);
             store.evictFiles("");
