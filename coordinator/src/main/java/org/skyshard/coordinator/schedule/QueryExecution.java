@@ -214,6 +214,7 @@ public final class QueryExecution {
         if (stage.accept(units, partial)) {
             stage.exclusionsRetried = false;
             stage.failures.clearLosses();
+            stage.failures.endIsolation(task.remainingUnits);
             if (stage.isChunkStage() && task.remainingUnits.isEmpty() && !query.interactive()) {
                 counters.recordWorkerFinish(TimeUnit.NANOSECONDS.toMillis(task.eventNanos - startNanos));
             }
@@ -256,7 +257,9 @@ public final class QueryExecution {
         lossCount++;
         task.stage.failures.avoid(task.getNodeId(), task.remainingUnits);
         task.stage.failures.isolateUnits(task.remainingUnits);
-        if (heapErrors.countFailure(task, task.eventNanos) >= MAXIMUM_HEAP_ERROR_COUNT) {
+        // A task that has delivered a partial is not isolated, so the error may be another query's fault.
+        if (task.partialNanos == task.startNanos
+                && heapErrors.countFailure(task, task.eventNanos) >= MAXIMUM_HEAP_ERROR_COUNT) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "stage " + task.stage.id + " of query " + query.key().getId() + " needs more memory than "

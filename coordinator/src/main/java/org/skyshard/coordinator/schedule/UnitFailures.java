@@ -21,6 +21,7 @@ final class UnitFailures {
     private final Map<String, RoaringBitmap> excludedUnits = new HashMap<>();
     private final Map<String, RoaringBitmap> avoidedUnits = new HashMap<>();
     private final List<RoaringBitmap> unitsByLossCount = new ArrayList<>();
+    private final RoaringBitmap isolatedUnits = new RoaringBitmap();
 
     /** The latest exclusion is the last entry. */
     private final SequencedMap<String, SkyshardException> causesByNode = new LinkedHashMap<>();
@@ -74,14 +75,17 @@ final class UnitFailures {
     }
 
     void isolateUnits(RoaringBitmap units) {
-        for (int count = 0; count < ISOLATION_LOSS_COUNT && !needsIsolation(units); count++) {
-            countLoss(units);
-        }
+        isolatedUnits.or(units);
+    }
+
+    void endIsolation(RoaringBitmap units) {
+        isolatedUnits.andNot(units);
     }
 
     boolean needsIsolation(RoaringBitmap units) {
-        return unitsByLossCount.size() >= ISOLATION_LOSS_COUNT
-                && RoaringBitmap.intersects(unitsByLossCount.get(ISOLATION_LOSS_COUNT - 1), units);
+        return RoaringBitmap.intersects(isolatedUnits, units)
+                || unitsByLossCount.size() >= ISOLATION_LOSS_COUNT
+                        && RoaringBitmap.intersects(unitsByLossCount.get(ISOLATION_LOSS_COUNT - 1), units);
     }
 
     /** Forgets all losses. Progress shows that the nodes were not lost because of this stage. */
