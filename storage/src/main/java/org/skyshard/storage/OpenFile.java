@@ -9,6 +9,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -32,8 +33,8 @@ final class OpenFile {
 
     private volatile FileChannel channel;
     private volatile boolean closed;
-    /** One until the file is closed, and one for each scan. Guarded by this. */
-    private int mappingReferenceCount = 1;
+    /** One until the file is closed, and one for each user of the mapping. */
+    private final AtomicInteger mappingReferenceCount = new AtomicInteger(1);
 
     OpenFile(String name, Path path, FileEntry entry, FileCache cache, IoClass ioClass) throws IOException {
         this.name = name;
@@ -119,10 +120,14 @@ final class OpenFile {
 
     /** Returns whether the page cache holds the range; true once the file is closed and the answer unknown. */
     boolean isCached(long offset, long length) {
+        // Closing a shared arena interrupts any thread that is accessing it, which would fail that thread's next read.
+        if (acquireMapping() == null) {
+            return true;
+        }
         try {
             return mapping.asSlice(offset, length).isLoaded();
-        } catch (IllegalStateException _) {
-            return true;
+        } finally {
+            releaseMapping();
         }
     }
 
@@ -133,16 +138,13 @@ final class OpenFile {
     }
 
     /** Returns the file's mapping, which stays valid until {@link #releaseMapping}, or null if it has ended. */
-    synchronized @Nullable MemorySegment acquireMapping() {
-        if (mappingReferenceCount == 0) {
-            return null;
-        }
-        mappingReferenceCount++;
-        return mapping;
+    @Nullable
+    MemorySegment acquireMapping() {
+        return mappingReferenceCount.updateAndGet(count -> count == 0 ? 0 : count + 1) == 0 ? null : mapping;
     }
 
-    synchronized void releaseMapping() {
-        if (--mappingReferenceCount == 0) {
+    void releaseMapping() {
+        if (mappingReferenceCount.decrementAndGet() == 0) {
             arena.close();
         }
     }

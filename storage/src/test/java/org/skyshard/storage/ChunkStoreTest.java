@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +24,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.BatchSource;
@@ -191,6 +193,22 @@ class ChunkStoreTest {
             assertThat(readColumn(visit.getTable("star"), 1)).isEqualTo(expected);
             store.evictFiles("");
             assertThat(readColumn(visit.getTable("star"), 1)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void closingAFileInterruptsNoThreadThatUsesItsMapping() {
+        FileEntry entry =
+                manifest.getChunkTable(manifest.getChunk(DENSE_CHUNK), "star").getRows();
+        try (FileCache cache = new FileCache(root::resolve, 1 << 20)) {
+            for (int trial = 0; trial < 100; trial++) {
+                OpenFile file = cache.openFile(manifest.toStoredFile(entry).name(), entry, IoClass.LOOKUP);
+                CompletableFuture<Void> eviction = CompletableFuture.runAsync(() -> cache.evictFiles(""));
+                while (!eviction.isDone()) {
+                    var _ = file.isCached(0, entry.getSize());
+                }
+                assertThat(Thread.interrupted()).isFalse();
+            }
         }
     }
 

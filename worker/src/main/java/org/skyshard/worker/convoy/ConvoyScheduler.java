@@ -70,11 +70,11 @@ public final class ConvoyScheduler implements AutoCloseable {
         dispatcher.runLocked(() -> {
             tasks.add(task);
             task.requestChunks();
-            detachIfStarted(task);
+            detachIfFullyScheduled(task);
         });
         running.setStopListener(() -> dispatcher.runLocked(() -> {
             task.listParts().forEach(schedule::cancelRequest);
-            detachIfStarted(task);
+            detachIfFullyScheduled(task);
         }));
     }
 
@@ -99,7 +99,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                     task.referenceCount.incrementAndGet();
                     dispatcher.runAfterRelease(
                             () -> completer.yieldChunks(task, chunks, request.getSuccessorId(), lasting));
-                    detachIfStarted(task);
+                    detachIfFullyScheduled(task);
                 }
             }
             updateBacklog();
@@ -114,7 +114,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     /** Removes a task that needs no further visit. It ends when its open partials have. */
-    private void detachIfStarted(ScanTask task) {
+    private void detachIfFullyScheduled(ScanTask task) {
         if (task.needsVisit() || !tasks.remove(task)) {
             return;
         }
@@ -156,7 +156,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 sharedScans.computeIfAbsent(
                         visit.getKey(), _ -> new SharedScan[settings.limits().threadCount()]));
         runs.put(visit, run);
-        run.riders.forEach(rider -> detachIfStarted(rider.getTask()));
+        run.riders.forEach(rider -> detachIfFullyScheduled(rider.getTask()));
         return _ -> performStep(visit, run, () -> schedule.finishOpen(visit, new long[0]), () -> {
             long[] segmentBytes = run.openScan();
             return () -> schedule.finishOpen(visit, segmentBytes);
@@ -236,7 +236,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 case OpenPartial partial -> finishChunk(partial, visit.chunk, run);
                 case PrefilterRun prefilter -> {
                     prefilter.scheduleChunk(visit.chunk, run.failure == null);
-                    detachIfStarted(prefilter.getTask());
+                    detachIfFullyScheduled(prefilter.getTask());
                 }
             }
         }

@@ -51,11 +51,6 @@ public final class Convoys {
         return removed;
     }
 
-    /** Removes at most {@code count} of the request's pending chunks, and returns them. */
-    public RoaringBitmap removeChunks(ScanRequest request, int count) {
-        return removeChunks(request, request.pendingChunks.limit(count));
-    }
-
     public boolean hasConvoy(ConvoyKey key) {
         return convoys.containsKey(key);
     }

@@ -60,7 +60,7 @@ public final class ScanSchedule {
     /** Drops the request's pending chunks, and aborts the visits that serve no other request. */
     public void cancelRequest(ScanRequest request) {
         request.markCancelled();
-        convoys.removeChunks(request, Integer.MAX_VALUE);
+        convoys.removeChunks(request, request.pendingChunks);
         for (Visit visit : List.copyOf(visits)) {
             if (visit.riders.stream().allMatch(ScanRequest::isCancelled)) {
                 abortVisit(visit);
