@@ -82,7 +82,7 @@ clients get a counting pass first and then a Content-Length.
 
 Storing each result in its requested format would double the disk use and fix the format at submission. Encoders are
 deterministic instead, so a range is served by encoding again and skipping: resuming a 636 MB Parquet file from its middle
-took 2.3 s and gave the same checksum. The cost is that random access is slow.
+took 2.3 s and gave the same checksum. The cost is that random access is slow. [large-results.md](large-results.md) replaces this design.
 
 ## Parallel encoding, and the limit in the client
 
