@@ -13,11 +13,8 @@ import org.skyshard.executor.aggregate.Clusters;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.sort.RowComparator;
-import org.skyshard.executor.spill.RowCopier;
-import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
@@ -38,10 +35,6 @@ final class SortingWindowOperator implements Operator {
     private final int maximumRowCount;
 
     private final ExternalSorter sorter;
-
-    /** Replaces the sorter if the input is sorted. */
-    private final SpillFile sortedInput;
-
     private final ClusterAligner aligner;
     private final ExecutionContext context;
     private final Operator downstream;
@@ -58,7 +51,6 @@ final class SortingWindowOperator implements Operator {
         partitionComparator = new RowComparator(keys);
         keys.addAll(window.getOrderKeysList());
         sorter = new ExternalSorter(types, keys, context);
-        sortedInput = new SpillFile(context);
         this.node = node;
         evaluator = new WindowEvaluator(node, context);
         aligner =
@@ -70,34 +62,20 @@ final class SortingWindowOperator implements Operator {
 
     @Override
     public void consume(RowBatch batch) {
-        if (node.getWindow().getSortedInput()) {
-            Batch columns = RowCopier.viewColumns(batch, node.getInputs(0).getOutputTypesCount());
-            Selection rows = batch.getSelection();
-            sortedInput.append(
-                    rows.getCount() == columns.rowCount()
-                            ? columns
-                            : Batches.gather(columns, rows.getRows(), 0, rows.getCount()));
-        } else {
-            sorter.add(batch);
-        }
+        sorter.add(batch);
     }
 
     @Override
     public void finishUnit() {
-        try (BatchSource stored = sortedInput.openReader()) {
-            BatchSource sorted = node.getWindow().getSortedInput() ? stored : sorter.finish();
-            Batch batch = sorted.readBatch();
-            while (batch != null && !downstream.isSatisfied()) {
-                context.checkCancelled();
-                aligner.addBatch(new PlainRowBatch(batch));
-                batch = aligner.getBufferedRowCount() > maximumRowCount
-                        ? emitLargePartition(sorted)
-                        : sorted.readBatch();
-            }
+        BatchSource sorted = sorter.finish();
+        Batch batch = sorted.readBatch();
+        while (batch != null && !downstream.isSatisfied()) {
+            context.checkCancelled();
+            aligner.addBatch(new PlainRowBatch(batch));
+            batch = aligner.getBufferedRowCount() > maximumRowCount ? emitLargePartition(sorted) : sorted.readBatch();
         }
         aligner.finishInput();
         sorter.reset();
-        sortedInput.close();
         downstream.finishUnit();
     }
 
@@ -114,7 +92,6 @@ final class SortingWindowOperator implements Operator {
     @Override
     public void close() {
         sorter.close();
-        sortedInput.close();
         aligner.close();
     }
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
-import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.RankFilter;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Window;
@@ -114,18 +113,6 @@ final class GroupingPlanner {
                     branches, branch -> filterByRank(window, (int) limit.maximumRank(), branch));
         } else if (ranking.isApplicable(window)) {
             return ranking.planWindow(window, branches);
-        } else if (window.partition().isEmpty() && ranking.needsLargeSort(window)) {
-            // One unit evaluates the calls, and reads the sorted ranges in order.
-            Fragment evaluated = evaluateWindow(
-                    window,
-                    stages.materialize(SortPlanner.sortInPlace(
-                            ranking.partitionByRange(window, window.order(), branches),
-                            window.order(),
-                            Relation.Sort.NO_LIMIT,
-                            0)));
-            PlanNode.Builder node = evaluated.node().toBuilder();
-            node.getWindowBuilder().setSortedInput(true);
-            return new Fragment(node.build(), evaluated.columns(), evaluated.distribution());
         }
         if (limit != null
                 && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()

@@ -50,23 +50,10 @@ final class RangeRanking {
         this.grouping = grouping;
     }
 
-    boolean needsLargeSort(Relation.Window window) {
+    boolean isApplicable(Relation.Window window) {
         return !window.order().isEmpty()
                 && estimator.estimateRows(window.input())
-                        > MINIMUM_ROW_COUNT * stages.getOptions().getScale();
-    }
-
-    Fragment partitionByRange(Relation.Window window, List<Ordering> order, List<Fragment> branches) {
-        return new SortPlanner(estimator, stages)
-                .partitionByRange(
-                        window.input(),
-                        order,
-                        branches,
-                        stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
-    }
-
-    boolean isApplicable(Relation.Window window) {
-        return needsLargeSort(window)
+                        > MINIMUM_ROW_COUNT * stages.getOptions().getScale()
                 && window.calls().values().stream()
                         .allMatch(call -> switch (call.template().getKind()) {
                             case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST -> true;
@@ -82,7 +69,12 @@ final class RangeRanking {
         List<Column> keys = window.partition().stream().distinct().toList();
         List<Ordering> order = Relations.concatenate(
                 keys.stream().map(Ordering::createAscending).toList(), window.order());
-        Fragment ranges = partitionByRange(window, order, branches);
+        Fragment ranges = new SortPlanner(estimator, stages)
+                .partitionByRange(
+                        window.input(),
+                        order,
+                        branches,
+                        stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
         Map<Column, WindowFunction> localCalls = new LinkedHashMap<>();
         Map<Column, Scalar> results = Relations.createIdentity(window.input().getColumns());
         window.calls().forEach((column, call) -> {

@@ -91,7 +91,7 @@ final class SortPlanner {
                 .select(keys);
     }
 
-    static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
+    private static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
         PlanNode.Builder node = input.createParent();
         if (order.isEmpty()) {
             Limit.Builder message = Limit.newBuilder().setOffset(offset);

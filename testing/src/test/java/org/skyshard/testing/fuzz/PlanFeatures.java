@@ -20,7 +20,6 @@ final class PlanFeatures {
                             && Stages.streamNodes(node.getInputs(1)).anyMatch(PlanFeatures::isDenseRank),
             "range ranking", node -> node.getValues().getUnitIndex(),
             "rank filter", PlanNode::hasRankFilter,
-            "sorted window input", node -> node.getWindow().getSortedInput(),
             "unaggregated exchange", node -> node.getAggregate().hasPartialGroupLimit());
 
     private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
