@@ -61,7 +61,7 @@ public final class BenchmarkReport {
         }
     }
 
-    public String toText() {
+    public String toText(boolean showsGuards) {
         StringBuilder text = new StringBuilder();
         text.append(String.format(
                 Locale.ROOT,
@@ -76,7 +76,7 @@ public final class BenchmarkReport {
         if (!figures.interactiveMillis.isEmpty()) {
             appendInteractive(text);
         }
-        appendTotals(text);
+        appendTotals(text, showsGuards ? figures.guards : List.of());
         return text.toString();
     }
 
@@ -107,9 +107,9 @@ public final class BenchmarkReport {
                 appendRow(text, name, millis.count(), millis.p50(), millis.p99(), millis.p999(), millis.maximum()));
     }
 
-    private void appendTotals(StringBuilder text) {
+    private void appendTotals(StringBuilder text, List<Guard> guards) {
         text.append('\n');
-        for (Guard guard : figures.guards) {
+        for (Guard guard : guards) {
             text.append(String.format(
                     Locale.ROOT,
                     "%-7s %s: %.1f (limit %.0f)%n",

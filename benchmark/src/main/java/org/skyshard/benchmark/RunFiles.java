@@ -75,7 +75,7 @@ record RunFiles(Path directory) {
 
     void writeReport(BenchmarkReport report) throws IOException {
         Files.writeString(directory.resolve("report.json"), report.toJson());
-        Files.writeString(directory.resolve("report.txt"), report.toText());
+        Files.writeString(directory.resolve("report.txt"), report.toText(true));
     }
 
     private static List<Double> toCircle(@Nullable Cone cone) {

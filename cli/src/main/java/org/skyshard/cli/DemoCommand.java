@@ -66,12 +66,13 @@ final class DemoCommand implements Callable<Integer> {
                     "benchmark",
                     "--url=" + url,
                     "--short",
+                    "--no-guards",
                     "--concurrency=" + Math.min(80, 5 * coreCount),
                     "--rate=" + Math.min(100, 4 * coreCount),
                     "--output=" + Files.createTempDirectory(directory, "report-"));
             System.out.println("""
 
-                    This short run checks answers. Its timings, and any MISSED guard, are not a measurement: the JVMs
+                    This short run checks answers. Its timings are not a measurement: the JVMs
                     are still compiling, and the catalog is small. See docs/performance.md for measured figures.""");
         }
         System.out.printf("%nThe cluster is still running.%n");

@@ -102,6 +102,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
             description = "An empty directory for the queries, results and report; default: a new temporary one.")
     private @Nullable Path outputDirectory;
 
+    @Option(names = "--no-guards", description = "Print no verdicts on latency and slowdown.")
+    private boolean noGuards;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
@@ -114,7 +117,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         } finally {
             Terminal.showProgress("");
         }
-        System.out.print(json ? report.toJson() : report.toText());
+        System.out.print(json ? report.toJson() : report.toText(!noGuards));
         System.err.println("The queries, results and report are in " + options.outputDirectory());
         if (!report.isValid()) {
             System.err.println("The run is invalid: a query failed or gave a wrong answer.");
