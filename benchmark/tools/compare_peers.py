@@ -105,7 +105,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--work-directory", type=Path, help="holds one peer's tables at a time (default: --output)")
     parser.add_argument("--peers", nargs="*", choices=PEERS, default=["duckdb", "clickhouse"])
     parser.add_argument("--scans", type=int, default=80)
-    parser.add_argument("--templates", default="all", choices=("main", "held-out", "all"))
+    parser.add_argument("--templates", default="all", choices=("main", "held-out", "science", "science-held-out", "all"))
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30), help="of the first list; the others follow")
     parser.add_argument("--concurrency", type=int, nargs="+", default=[4, 16], help="the peers' levels to try (default: 4 16)")
     parser.add_argument("--repetitions", type=int, default=3, help="the number of timed lists (default: 3)")

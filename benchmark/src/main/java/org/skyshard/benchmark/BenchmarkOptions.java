@@ -41,6 +41,7 @@ public record BenchmarkOptions(
         MAIN,
         HELD_OUT,
         SCIENCE,
+        SCIENCE_HELD_OUT,
         ALL
     }
 

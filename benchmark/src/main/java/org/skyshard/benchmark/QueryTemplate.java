@@ -44,7 +44,13 @@ record QueryTemplate(
     private static List<QueryTemplate> readTemplates() {
         ObjectMapper mapper = new YAMLMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
         List<QueryTemplate> templates = new ArrayList<>();
-        for (String file : List.of("object.yaml", "detection.yaml", "join.yaml", "science.yaml", "interactive.yaml")) {
+        for (String file : List.of(
+                "object.yaml",
+                "detection.yaml",
+                "join.yaml",
+                "science.yaml",
+                "science_held_out.yaml",
+                "interactive.yaml")) {
             try (InputStream input = QueryTemplate.class.getResourceAsStream(file)) {
                 templates.addAll(List.of(mapper.readValue(input, QueryTemplate[].class)));
             } catch (IOException e) {

@@ -31,12 +31,12 @@ class SurveyDayTest {
                             + url);
             JsonNode report = new ObjectMapper()
                     .readTree(runCommand(
-                            "benchmark --scans 240 --templates all --rate 10 --duration 5 --warmup 0 --seed 1 --json --url "
+                            "benchmark --scans 320 --templates all --rate 10 --duration 5 --warmup 0 --seed 1 --json --url "
                                     + url,
                             "--output",
                             run.toString()));
             assertThat(report.get("scans_per_hour").asDouble()).isPositive();
-            assertThat(report.get("compared_scan_count").asInt()).isEqualTo(119);
+            assertThat(report.get("compared_scan_count").asInt()).isEqualTo(176);
             assertThat(report.get("counters").get("cpu_nanos").asLong()).isPositive();
         }
         assertThat(verifyAnswers(run)).endsWith(": 0 wrong\nstatus 0");

@@ -77,7 +77,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
             description = "Keep interactive traffic up at least this long.")
     private @Nullable Integer durationSeconds;
 
-    @Option(names = "--templates", paramLabel = "SET", description = "main (default), held-out, science or all.")
+    @Option(
+            names = "--templates",
+            paramLabel = "SET",
+            description = "main (default), held-out, science, science-held-out or all.")
     private String templates = "main";
 
     @Option(names = "--no-extractions", description = "Leave the large extractions out of the mix.")
