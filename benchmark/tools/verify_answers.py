@@ -21,6 +21,8 @@ RA_CELL_COUNT = 360 * CELLS_PER_DEGREE
 
 def create_views(connection: duckdb.DuckDBPyConnection, catalog: Catalog, report: Record) -> None:
     connection.execute(";".join(DUCKDB.setup))
+    # With several threads, this optimization of DuckDB 1.5.1 sometimes drops rows from a join with a grouped subquery.
+    connection.execute("SET disabled_optimizers = 'join_filter_pushdown'")
     connection.execute(f"CREATE TABLE stored_object AS {spell_healpix_column(spell_files(catalog['object']))}")
     sources = {table: spell_files(files) for table, files in catalog.items()} | {"object": "stored_object"}
     for table, source in sources.items():
