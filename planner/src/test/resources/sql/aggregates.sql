@@ -63,3 +63,12 @@ SELECT class, SUM(is_primary), COUNT(DISTINCT (tract, flags)), COUNT(DISTINCT (c
 -- The CAST fails only for groups that HAVING removes.
 SELECT scaled FROM (SELECT flags * 10000 AS scaled FROM object GROUP BY 1 HAVING MAX(flags) < 3) t WHERE CAST(scaled AS SMALLINT) > 5
 =SELECT DISTINCT flags * 10000 FROM object WHERE flags IN (1, 2)
+SELECT band, BIT_AND(visit_id - 64), BIT_OR(detection_id), BIT_XOR(visit_id), BIT_XOR(DISTINCT visit_id), BIT_OR(visit_id) FILTER (WHERE band = 'g') FROM detection GROUP BY band
+SELECT object_id, BIT_AND(visit_id), BIT_OR(visit_id), BIT_XOR(-detection_id), BIT_OR(0), BIT_AND(-1) FROM detection GROUP BY object_id
+SELECT BIT_OR(visit_id), ARG_MIN(band, mjd) FROM detection WHERE mjd < 0
+SELECT v.band, BIT_XOR(DISTINCT v.visit_id), BIT_XOR(v.visit_id), ARG_MAX(v.visit_id, d.detection_id) FROM detection d JOIN visit v USING (visit_id) GROUP BY v.band
+SELECT object_id, ARG_MIN(flux, detection_id), ARG_MAX(band, SIN(detection_id)), MAX_BY(flux > 0, CAST(detection_id AS VARCHAR)) FROM detection GROUP BY object_id
+SELECT band, MIN_BY(visit_id, SIN(detection_id)) FILTER (WHERE flux > 0), ARG_MAX(mjd, detection_id), COUNT(DISTINCT visit_id) FROM detection GROUP BY ROLLUP (band)
+SELECT ARG_MAX(total, total), ARG_MIN(visit_id, total) FROM (SELECT visit_id, SUM(detection_id) AS total FROM detection GROUP BY visit_id) t
+SELECT ARG_MIN(detection_id, 1), ARG_MAX(band, 'a'), ARG_MIN(NULL, mjd) FROM detection
+=SELECT MIN(detection_id), MAX(band), NULL FROM detection

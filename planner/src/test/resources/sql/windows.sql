@@ -32,3 +32,5 @@ SELECT detection_id FROM detection QUALIFY RANK() OVER (PARTITION BY visit_id OR
 SELECT object_id, flux - AVG(flux) OVER w, COUNT(DISTINCT tract) OVER w FROM object WINDOW w AS (PARTITION BY class)
 SELECT detection_id, LAG(flux, 3) OVER w, SUM(flux) OVER w, DENSE_RANK() OVER (ORDER BY visit_id) FROM detection WINDOW w AS (ORDER BY mjd DESC)
 SELECT object_id, LAG(ra) OVER (ORDER BY object_id, object_id DESC) FROM object
+SELECT detection_id, BIT_XOR(visit_id) OVER w, BIT_AND(visit_id) OVER w, ARG_MIN(band, SIN(detection_id)) OVER w FROM detection WINDOW w AS (PARTITION BY object_id ORDER BY detection_id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW)
+SELECT detection_id, BIT_XOR(visit_id) OVER (ORDER BY detection_id), BIT_XOR(detection_id) OVER w, ARG_MAX(flux, SIN(detection_id)) OVER w, BIT_OR(visit_id) OVER (PARTITION BY band) FROM detection WINDOW w AS (ORDER BY detection_id ROWS 300 PRECEDING)

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.chunk.RowSample;
 
 class TableSampleTest {
     private static final String SAMPLE = " TABLESAMPLE SYSTEM (30) REPEATABLE (7)";
@@ -65,6 +67,18 @@ class TableSampleTest {
                 .singleElement()
                 .matches(constraint -> constraint.getTable().equals("object")
                         && constraint.getSample().getFraction() == 0.3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 14, 100, 250})
+    void selectsCloseToThePercentageWithEverySeed(int chunkBlockCount) {
+        for (int seed = 0; seed < 100; seed++) {
+            RowSample sample = new RowSample(seed, 0.01, 1024);
+            assertThat(IntStream.range(0, 10_000)
+                            .filter(block -> sample.containsBlock(block / chunkBlockCount, block % chunkBlockCount))
+                            .count())
+                    .isBetween(95L, 105L);
+        }
     }
 
     private static long countRows(String table) {

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
  * two are selected, so the sample covers the sky evenly. It depends only on the seed and the stored row order.
  */
 public record RowSample(long seed, double fraction, int blockRowCount) {
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
     public RowSample {
         if (!(fraction >= 0 && fraction <= 1) || blockRowCount < 1) {
             throw new IllegalArgumentException(
@@ -17,8 +19,11 @@ public record RowSample(long seed, double fraction, int blockRowCount) {
 
     public boolean containsBlock(int chunkId, int blockIndex) {
         long stratumBlockCount = (long) Math.ceil(1 / fraction);
-        long stratumId = (long) chunkId << Integer.SIZE | blockIndex / stratumBlockCount;
-        double offset = new SplittableRandom(new SplittableRandom(seed).nextLong() ^ stratumId).nextDouble();
+        long stratumIndex = blockIndex / stratumBlockCount;
+        // The offsets of successive chunks are a low-discrepancy sequence, which stratifies chunks smaller than a
+        // stratum.
+        double offset = new SplittableRandom(new SplittableRandom(seed).nextLong() ^ stratumIndex).nextDouble()
+                + chunkId * GOLDEN_RATIO;
         return (offset + (double) (blockIndex % stratumBlockCount) / (double) stratumBlockCount) % 1 < fraction;
     }
 }

@@ -64,7 +64,8 @@ final class StateDefinition {
     boolean isCombinable() {
         return !signature.distinct()
                 && switch (signature.kind()) {
-                    case COUNT, MOMENTS, EXTREMA, BYTES_MINIMUM, BYTES_MAXIMUM -> true;
+                    case COUNT, MOMENTS, EXTREMA, BYTES_MINIMUM, BYTES_MAXIMUM, BITWISE, ARG_MINIMUM, ARG_MAXIMUM ->
+                        true;
                     case VALUES, BYTES_VALUES, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
                 };
     }
@@ -90,7 +91,14 @@ final class StateDefinition {
             case EXTREMA -> calls.size();
             case VALUES -> 8;
             case BOUNDED_HISTOGRAM -> argumentCount == 1 ? 8 : 0;
-            case COUNT, BYTES_MINIMUM, BYTES_MAXIMUM, BYTES_VALUES, EXACT_HISTOGRAM -> 0;
+            case COUNT,
+                    BYTES_MINIMUM,
+                    BYTES_MAXIMUM,
+                    BYTES_VALUES,
+                    EXACT_HISTOGRAM,
+                    BITWISE,
+                    ARG_MINIMUM,
+                    ARG_MAXIMUM -> 0;
         };
     }
 
@@ -111,6 +119,9 @@ final class StateDefinition {
             case EXTREMA -> new ExtremumAccumulator(getValueType(call), calls);
             case BYTES_MINIMUM -> new BytesExtremumAccumulator(getValueType(call), false);
             case BYTES_MAXIMUM -> new BytesExtremumAccumulator(getValueType(call), true);
+            case BITWISE -> new BitwiseAccumulator();
+            case ARG_MINIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), false);
+            case ARG_MAXIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), true);
             case VALUES -> new PercentileAccumulator(getValueType(call));
             case BYTES_VALUES -> new BytesPercentileAccumulator(getValueType(call));
             case BOUNDED_HISTOGRAM -> new HistogramAccumulator(getValueType(call), false);
@@ -189,6 +200,9 @@ final class StateDefinition {
             case REGR_SLOPE, REGR_INTERCEPT, REGR_R2, REGR_AVGX, REGR_AVGY, REGR_SXX, REGR_SYY, REGR_SXY ->
                 Kind.MOMENTS;
             case BOOL_AND, BOOL_OR -> Kind.EXTREMA;
+            case BITWISE_AND, BITWISE_OR, BITWISE_XOR -> Kind.BITWISE;
+            case ARG_MIN -> Kind.ARG_MINIMUM;
+            case ARG_MAX -> Kind.ARG_MAXIMUM;
             case MIN -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MINIMUM;
             case MAX -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MAXIMUM;
             case PERCENTILE_CONT, PERCENTILE_DISC -> {
@@ -214,6 +228,9 @@ final class StateDefinition {
         EXTREMA,
         BYTES_MINIMUM,
         BYTES_MAXIMUM,
+        BITWISE,
+        ARG_MINIMUM,
+        ARG_MAXIMUM,
         VALUES,
         BYTES_VALUES,
         BOUNDED_HISTOGRAM,

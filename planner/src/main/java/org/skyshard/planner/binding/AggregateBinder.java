@@ -39,9 +39,11 @@ final class AggregateBinder {
     }
 
     static boolean isAggregate(SqlCall call) {
+        String name = ExpressionBinder.getFunctionName(call);
+        // With two arguments, the bitwise functions are scalar.
         return call.getKind() == SqlKind.FILTER
                 || call.getKind() == SqlKind.WITHIN_GROUP
-                || FUNCTIONS.containsKey(ExpressionBinder.getFunctionName(call));
+                || (FUNCTIONS.containsKey(name) && (!name.startsWith("BIT_") || call.operandCount() == 1));
     }
 
     /** Registers the call with the innermost query that owns one of its columns. */
@@ -109,12 +111,17 @@ final class AggregateBinder {
             Scalar key = encodeRow(expressions.bindAll(((SqlCall) operands.getFirst()).getOperandList()));
             return new Aggregation(kind, ValueType.BIGINT, List.of(key), true, filter, 0, false);
         }
-        int argumentCount = name.startsWith("REGR_") || name.startsWith("COVAR_") || name.equals("CORR") ? 2 : 1;
+        int argumentCount = kind.name().startsWith("ARG_")
+                        || name.startsWith("REGR_")
+                        || name.startsWith("COVAR_")
+                        || name.equals("CORR")
+                ? 2
+                : 1;
         Coercions.checkArgumentCount(name, operands.size(), argumentCount, argumentCount);
         List<Scalar> arguments = expressions.bindAll(operands);
         arguments.replaceAll(argument -> convertArgument(name, kind, argument));
         boolean ignoresDuplicates = switch (kind) {
-            case MIN, MAX, BOOL_AND, BOOL_OR -> true;
+            case MIN, MAX, BOOL_AND, BOOL_OR, BITWISE_AND, BITWISE_OR, ARG_MIN, ARG_MAX -> true;
             default -> false;
         };
         ValueType type = getResultType(kind, arguments.getFirst().type());
@@ -174,8 +181,10 @@ final class AggregateBinder {
 
     private static Scalar convertArgument(String name, AggregateFunction kind, Scalar argument) {
         return switch (kind) {
-            case COUNT, MIN, MAX, PERCENTILE_DISC -> Scalars.cast(argument, Types.toPlanType(argument.type()));
+            case COUNT, MIN, MAX, ARG_MIN, ARG_MAX, PERCENTILE_DISC ->
+                Scalars.cast(argument, Types.toPlanType(argument.type()));
             case BOOL_AND, BOOL_OR -> Coercions.toCondition(name, argument);
+            case BITWISE_AND, BITWISE_OR, BITWISE_XOR -> Coercions.toBigint(name, argument);
             default ->
                 argument.type() == ValueType.BOOLEAN
                         ? Scalars.cast(argument, ValueType.INTEGER)
@@ -185,8 +194,8 @@ final class AggregateBinder {
 
     private static ValueType getResultType(AggregateFunction kind, ValueType argumentType) {
         return switch (kind) {
-            case COUNT, REGR_COUNT -> ValueType.BIGINT;
-            case MIN, MAX, PERCENTILE_DISC, BOOL_AND, BOOL_OR -> argumentType;
+            case COUNT, REGR_COUNT, BITWISE_AND, BITWISE_OR, BITWISE_XOR -> ValueType.BIGINT;
+            case MIN, MAX, PERCENTILE_DISC, BOOL_AND, BOOL_OR, ARG_MIN, ARG_MAX -> argumentType;
             case SUM -> argumentType == ValueType.BIGINT ? ValueType.DECIMAL : Types.getArithmeticType(argumentType);
             default -> ValueType.DOUBLE;
         };
@@ -203,6 +212,13 @@ final class AggregateBinder {
         functions.put("STDDEV", AggregateFunction.STDDEV_SAMP);
         functions.put("VARIANCE", AggregateFunction.VAR_SAMP);
         functions.put("EVERY", AggregateFunction.BOOL_AND);
+        functions.put("BIT_AND", AggregateFunction.BITWISE_AND);
+        functions.put("BIT_OR", AggregateFunction.BITWISE_OR);
+        functions.put("BIT_XOR", AggregateFunction.BITWISE_XOR);
+        functions.put("ARG_MIN", AggregateFunction.ARG_MIN);
+        functions.put("ARG_MAX", AggregateFunction.ARG_MAX);
+        functions.put("MIN_BY", AggregateFunction.ARG_MIN);
+        functions.put("MAX_BY", AggregateFunction.ARG_MAX);
         return functions;
     }
 }

@@ -14,13 +14,14 @@ import org.skyshard.planner.scalar.Constant;
 
 /** Binds TABLESAMPLE as a filter on the row ID, from which the physical planner derives a pruning constraint. */
 final class SampleBinder {
-    /** A smaller sample gets blocks of less than a page, and so reads more than its share. */
+    /** A smaller sample gets smaller blocks, and so reads more than its share. */
     private static final int MINIMUM_BLOCK_COUNT = 16;
 
-    /** The page sizes of stored tables. Other values would change only the efficiency. */
+    /** One page. Another value would change only the efficiency. */
     private static final int PARENT_BLOCK_ROW_COUNT = 1024;
 
-    private static final int CHILD_BLOCK_ROW_COUNT = 4096;
+    /** Eight pages, because a scan extends a block to whole parents, which adds a page at each end. */
+    private static final int CHILD_BLOCK_ROW_COUNT = 32_768;
 
     private SampleBinder() {}
 
