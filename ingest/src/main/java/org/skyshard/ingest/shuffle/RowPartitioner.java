@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.skyshard.common.DataType;
@@ -15,7 +14,6 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.ExecutionContext;
 import org.skyshard.ingest.proto.UnitResult;
 
@@ -28,12 +26,6 @@ import org.skyshard.ingest.proto.UnitResult;
  */
 public final class RowPartitioner implements AutoCloseable {
     private static final int MINIMUM_BLOCK_BYTES = 32 << 10;
-
-    /** With few partitions the buffer is only as large as good blocks need, so that its columns stay in the cache. */
-    private static final int BUFFER_BYTES_PER_PARTITION = 48 << 10;
-
-    private static final int BLOCK_BYTES_PER_COLUMN = 512;
-    private static final int MINIMUM_BUFFER_BYTES = 4 << 20;
 
     /** Buckets share this many files. Each is deleted once it has been read, so few rows are on the disk twice. */
     private static final int SPILL_FILE_COUNT = 8;
@@ -48,7 +40,6 @@ public final class RowPartitioner implements AutoCloseable {
     private final int columnCount;
     private final int bucketWidth;
     private final BatchBuilder buffer;
-    private final ColumnVector[] windowColumns;
     private final IntArrayList partitions = new IntArrayList();
     private final List<Path> spillPaths = new ArrayList<>();
     private final List<UnitFileWriter> spills = new ArrayList<>();
@@ -60,15 +51,12 @@ public final class RowPartitioner implements AutoCloseable {
     public RowPartitioner(
             List<DataType> types,
             long expectedRowCount,
-            long maximumBufferBytes,
+            long bufferBytes,
             UnitFileWriter output,
             ExecutionContext context) {
         this.output = output;
         this.expectedRowCount = expectedRowCount;
-        long partitionBytes = Math.max(BUFFER_BYTES_PER_PARTITION, BLOCK_BYTES_PER_COLUMN * types.size());
-        bufferBytes = Math.min(
-                maximumBufferBytes, Math.max(MINIMUM_BUFFER_BYTES, partitionBytes * output.getPartitionCount()));
-        windowColumns = new ColumnVector[types.size() + 1];
+        this.bufferBytes = bufferBytes;
         this.context = context;
         columnCount = types.size();
         bucketWidth = (int) Math.ceil(Math.sqrt(output.getPartitionCount()));
@@ -183,14 +171,8 @@ public final class RowPartitioner implements AutoCloseable {
         }
         int windowRowCount = order.length / 4 + 1;
         for (int windowStart = 0, key = 0; windowStart < order.length; windowStart += windowRowCount) {
-            int rowCount = Math.min(windowRowCount, order.length - windowStart);
-            for (int column = 0; column < rows.columns().size(); column++) {
-                windowColumns[column] =
-                        Vectors.gather(rows.getColumn(column), order, windowStart, rowCount, windowColumns[column]);
-            }
-            Batch window = new Batch(
-                    rowCount,
-                    Arrays.asList(windowColumns).subList(0, rows.columns().size()));
+            Batch window =
+                    Batches.gather(rows, order, windowStart, Math.min(windowRowCount, order.length - windowStart));
             for (int start = 0, end; start < window.rowCount(); start = end) {
                 while (ends[key] <= windowStart + start) {
                     key++;
