@@ -73,3 +73,13 @@ Three alternating runs; a run loads twice, starting with new JVMs.
 
 Ordering children by a counting sort, one column at a time, took 20 million rows on 4 cores from 40-42 to 32-35 processor seconds (two
 runs each, not alternated, and the chunk writer changed between them).
+
+Two further changes, on the same machine with files of 256 MB:
+
+| change | second load | outcome |
+| --- | --- | --- |
+| Report success before deleting the temporary files. | 12.1 to 12.5 s before, 10.7 and 10.9 s after (separate series; a third run on a contended host took 15.1 s). The phases are unchanged. | Kept. |
+| Size the partition buffer at 48 kB for each partition, to fit the cache (433b9d0). | 10.4 s twice (14.0 s on the contended host), but 605,000 reads instead of 260,000. On the machine's disk, 11.6 s in one run. | Removed: reads are what a saturated disk lacks. |
+
+The goal of 10 million rows per second is missed by 6% to 8%. A row takes 2.5 microseconds on 32 hardware threads and 1.6 on 8, and the
+profile is flat: gathers 14%, packing and unpacking 15%, the chunk writer 23%. A first load spends another 90 processor seconds.
