@@ -1,14 +1,11 @@
 package org.skyshard.ingest;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.ingest.shuffle.UnitStore;
 
@@ -21,8 +18,8 @@ final class UnitRetention {
     private static final Duration RETENTION = Duration.ofDays(3);
     private static final String MARKER = "/.loading";
 
-    /** Holds the name of the release's directory. */
-    private static final String OWNER = "/owner";
+    /** Holds an empty file named after each release directory that uses the units; it has no contents to be damaged. */
+    private static final String OWNERS = "/owners";
 
     private static final String RETAINED = "/retained";
 
@@ -39,10 +36,12 @@ final class UnitRetention {
     }
 
     synchronized void registerLoad(String release, String directory) {
-        if (!directory.equals(readOwner(release)) || !files.containsFile(directory + MARKER)) {
+        String owner =
+                UnitStore.getPrefix(release) + OWNERS + "/" + URLEncoder.encode(directory, StandardCharsets.UTF_8);
+        if (!files.containsFile(owner) || !files.containsFile(directory + MARKER)) {
             files.deleteByPrefix(directory + VERSION_1_UNITS);
             files.writeFile(directory + MARKER, new byte[0]);
-            files.writeFile(UnitStore.getPrefix(release) + OWNER, directory.getBytes(StandardCharsets.UTF_8));
+            files.writeFile(owner, new byte[0]);
             files.listDirectory(UnitStore.ROOT).forEach(other -> setRetained(other, false));
         }
     }
@@ -61,25 +60,15 @@ final class UnitRetention {
 
     synchronized void deleteExpiredUnits() {
         for (String release : files.listDirectory(UnitStore.ROOT)) {
-            String owner = readOwner(release);
+            boolean isLoading = files.listDirectory(UnitStore.getPrefix(release) + OWNERS).stream()
+                    .anyMatch(owner -> files.containsFile(URLDecoder.decode(owner, StandardCharsets.UTF_8) + MARKER));
             Instant retainedAt = Instant.ofEpochMilli(files.resolvePath(UnitStore.getPrefix(release) + RETAINED)
                     .toFile()
                     .lastModified());
-            if ((owner == null || !files.containsFile(owner + MARKER))
-                    && retainedAt.plus(RETENTION).isBefore(Instant.now())) {
+            if (!isLoading && retainedAt.plus(RETENTION).isBefore(Instant.now())) {
                 expiryListener.accept(release);
                 files.deleteByPrefix(UnitStore.getPrefix(release));
             }
-        }
-    }
-
-    private @Nullable String readOwner(String release) {
-        try {
-            return Files.readString(files.resolvePath(UnitStore.getPrefix(release) + OWNER));
-        } catch (NoSuchFileException _) {
-            return null;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

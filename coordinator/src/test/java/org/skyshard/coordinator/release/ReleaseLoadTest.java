@@ -159,7 +159,11 @@ class ReleaseLoadTest {
         LoadRequest request = catalog.createRequest(name);
         AtomicBoolean stopped = new AtomicBoolean();
         CountDownLatch restarted = new CountDownLatch(1);
+        AtomicInteger finishedUnitCount = new AtomicInteger();
         cluster.setUnitListener((_, unitPhase) -> {
+            if (unitPhase.compareTo(phase) < 0 && !stopped.get()) {
+                finishedUnitCount.incrementAndGet();
+            }
             if (unitPhase == phase && stopped.compareAndSet(false, true)) {
                 cluster.restartReleaseService();
                 restarted.countDown();
@@ -175,7 +179,7 @@ class ReleaseLoadTest {
         cluster.getReleases().startLoad(request);
         assertEqualsReference(name);
         assertThat(cluster.sumCounter("ingest_units_reused") - reusedCount)
-                .isGreaterThanOrEqualTo(phase == Phase.INSPECT ? 0 : 12);
+                .isGreaterThanOrEqualTo(finishedUnitCount.get());
     }
 
     @ParameterizedTest
