@@ -33,7 +33,9 @@ class WideScanTest {
                 1,
                 1,
                 2,
-                Map.of("scan.page_cache", "0", "scan.read_ahead", "12m", "query.duplicated_percent", "0"));
+                Map.of("scan.page_cache", "0", "scan.read_ahead", "12m", "query.duplicated_percent", "0"),
+                // The vector kernels that decode wide tables need the optimizing compiler.
+                "-XX:TieredStopAtLevel=4");
         client = new TapClient(cluster.getUrl(0));
         ProcessCluster.runCommand(
                         "release",
