@@ -50,8 +50,26 @@ the merge would win. In one profile of `COUNT(DISTINCT detection_id)` over 20 mi
 | Missing rows. Consumer tasks now outlast a revocation, so a hedge or a transfer could start from an input that was incomplete. | 1 of 10,000 simulated schedules, before the change was committed | A request cannot be built from an incomplete input. |
 | SIGTERM made a worker report its rejected threads as an internal error, which failed a job. | The rolling restart of `repeated-work` | A closing worker sends no events. |
 | 200 jobs filled three disks of 700 MB, and all waited for each other: none finished in 254 s. | Local processes | The younger half discard their output. All finished in 260 s. |
-| In that run the chunks of full workers moved to their replicas as further tasks, over 1,000 on one worker, and one worker ran out of heap. | The same | A worker limits its scan tasks by its heap. |
+| In that run the chunks of full workers moved to their replicas as further tasks, over 1,000 on one worker, and one worker ran out of heap. | The same | A worker limits its scan tasks by its heap. A further run finished in 250 s without a heap error. |
 | A job failed for having lost 8 coordinators, although pauses and partitions were counted among them. | A fault about every 15 s, and passes of over an hour | An owner that finds itself alive withdraws the count. That run was stopped after 20 minutes, since no job was near its end. |
+
+## Repeated work
+
+In percent of one pass of 50 s, by `repeated-work`; [recovery.md](../docs/recovery.md) has the method.
+
+| fault | whole-chunk loads | streamed scans, on a busier machine |
+| --- | --- | --- |
+| killed owner | 2.9 | 7.3 |
+| no coordinator | 3.3 (150 s) | 6.8 (10 minutes) |
+| pausing worker | 1.2 | 4.9 |
+| cluster restart | 1.9 | 3.3 |
+| no quorum for 150 s | 0 | not run |
+
+With streamed scans, the killed owner and the cluster restart resumed from nearly the same checkpoint (10,258 and 10,222 chunks). By reading, the
+other 4 points are read-ahead, which a surviving worker counts as executed although it skips cancelled tasks. That amount would not grow with the pass; no run has confirmed it.
+
+A fault run of 29 minutes (seed 13, `--gap-seconds 50`, 7 kB/s for each worker, whole catalog of 15,000 objects) had 38 faults, among them 7 emulated power losses and 7 overlaps, and no
+violation. Its 21 completed jobs took a median of 6 minutes. The p99 of lookups was 53 ms, and 0.82 s in the worst 10 s.
 
 ## Cost
 
