@@ -196,6 +196,9 @@ class MovePlannerTest {
                 assertThat(simulation.moves.current().getReplicaCount())
                         .as("seed %d", seed)
                         .isBetween(replicaCount, replicationFactor);
+                assertThat(simulation.moves.target().getReplicaCount())
+                        .as("seed %d", seed)
+                        .isBetween(replicaCount, replicationFactor);
                 ReplicaIndex index = simulation.createIndex();
                 assertThat(simulation.moves.streamMovingUnits())
                         .as("seed %d", seed)

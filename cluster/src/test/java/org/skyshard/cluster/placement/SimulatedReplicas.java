@@ -106,7 +106,7 @@ final class SimulatedReplicas {
     /** Copies and plans until the plan no longer changes, and returns the number of rounds that copied something. */
     int finishAllMoves() {
         int copyRoundCount = 0;
-        for (int round = 0; round < 20; round++) {
+        for (int round = 0; round < 5; round++) {
             ReplicaMoves previous = moves;
             int previousCopyCount = copyCount;
             planAfterRepairDelay();
@@ -117,7 +117,7 @@ final class SimulatedReplicas {
                 return copyRoundCount;
             }
         }
-        throw new AssertionError("the plan still changes after 20 rounds");
+        throw new AssertionError("the plan still changes after 5 rounds");
     }
 
     private Map<String, BitSet> mapLiveDisks() {
