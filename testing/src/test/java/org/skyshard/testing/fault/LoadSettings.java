@@ -1,5 +1,6 @@
 package org.skyshard.testing.fault;
 
+import java.util.List;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
 import picocli.CommandLine.Option;
@@ -33,6 +34,12 @@ final class LoadSettings {
     @Option(names = "--gap-seconds", description = "The longest time between two faults.")
     int gapSeconds = 4;
 
+    @Option(
+            names = "--templates",
+            split = ",",
+            description = "Any of ${COMPLETION-CANDIDATES}. WIDE also gives the releases production widths.")
+    List<QueryPool.TemplateSet> templateSets = List.of(QueryPool.TemplateSet.STANDARD);
+
     LoadOptions createLoadOptions() {
         return new LoadOptions(3, chunkBytes, null);
     }
@@ -46,7 +53,7 @@ final class LoadSettings {
                 300,
                 0.01,
                 null,
-                null,
+                templateSets.contains(QueryPool.TemplateSet.WIDE),
                 createLoadOptions());
     }
 }

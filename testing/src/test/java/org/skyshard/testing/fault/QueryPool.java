@@ -48,10 +48,35 @@ final class QueryPool {
             "SELECT u.target, COUNT(o.object_id), SUM(o.object_id) FROM TAP_UPLOAD.targets AS u LEFT JOIN @object AS o ON DISTANCE(POINT(u.ra, u.dec), POINT(o.ra, o.dec)) < 0.# AND o.dec BETWEEN u.dec - 1 AND u.dec + 1 GROUP BY u.target",
             "SELECT d.object_id, COUNT(*), MAX(d.mjd) FROM @detection AS d JOIN (SELECT object_id FROM @object ORDER BY dec, object_id LIMIT #) AS t ON d.object_id = t.object_id GROUP BY d.object_id");
 
+    /** These use late materialization and the row copy. */
+    private static final List<String> WIDE_TEMPLATES = List.of(
+            "SELECT * FROM @object WHERE MOD(object_id + #, 199) = 0",
+            "SELECT * FROM @object WHERE MOD(object_id, 1000) < #",
+            "SELECT * FROM @object WHERE r_psf_flux > 0 ORDER BY r_psf_flux DESC, object_id LIMIT #",
+            "SELECT * FROM @detection WHERE MOD(detection_id + #, 997) = 0",
+            "SELECT * FROM @detection ORDER BY x, detection_id LIMIT #",
+            "SELECT o.*, d.detection_id FROM @object AS o JOIN @detection AS d ON o.object_id = d.object_id WHERE MOD(d.detection_id + #, 997) = 0",
+            "SELECT o.*, d.detection_id FROM @object AS o LEFT JOIN @detection AS d ON o.object_id = d.object_id AND d.detector < # WHERE MOD(o.object_id + #, 199) = 0");
+
+    /** These exchange rows by a key that SQL leaves open. The totals are right only if all consumers saw the same keys. */
+    private static final List<String> NONDETERMINISTIC_TEMPLATES = Stream.of(
+                    "detection_id + ROW_NUMBER() OVER (PARTITION BY visit_id)",
+                    "ROW_NUMBER() OVER (ORDER BY detector)",
+                    "FLOOR(RAND() * 1000000)")
+            .map(key -> "SELECT SUM(row_count), SUM(id_sum) FROM (SELECT k, COUNT(*) AS row_count, SUM(detection_id) AS id_sum FROM (SELECT detection_id, "
+                    + key + " AS k FROM @detection WHERE detector <> #) AS t GROUP BY k) AS g")
+            .toList();
+
+    enum TemplateSet {
+        STANDARD,
+        WIDE,
+        NONDETERMINISTIC
+    }
+
     private QueryPool() {}
 
     /** Also writes {@code uploadFile}, with objects of every variant and enough rows to be routed by chunk. */
-    static List<Query> createQueries(List<Path> exportDirectories, Path uploadFile, Random random)
+    static List<Query> createQueries(List<Path> exportDirectories, Path uploadFile, List<TemplateSet> templateSets, Random random)
             throws IOException, SQLException {
         List<Query> queries = new ArrayList<>();
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -59,6 +84,7 @@ final class QueryPool {
             statement.execute("SET threads = 2");
             statement.execute(
                     "CREATE MACRO separation(ra1, dec1, ra2, dec2) AS degrees(2 * asin(sqrt(least(1, pow(sin(radians(dec2 - dec1) / 2), 2) + cos(radians(dec1)) * cos(radians(dec2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))))");
+            statement.execute("CREATE MACRO rand() AS random()");
             List<List<String>> objects = new ArrayList<>();
             for (int variant = 0; variant < exportDirectories.size(); variant++) {
                 statement.execute("CREATE SCHEMA v" + variant);
@@ -83,7 +109,7 @@ final class QueryPool {
                             .toList());
             statement.execute("CREATE SCHEMA TAP_UPLOAD");
             statement.execute("CREATE TABLE TAP_UPLOAD.%s AS FROM '%s'".formatted(Query.UPLOAD_TABLE, uploadFile));
-            for (Query query : generateQueries(objects, random)) {
+            for (Query query : generateQueries(objects, templateSets, random)) {
                 List<Answer> answers = new ArrayList<>();
                 for (int variant = 0; variant < exportDirectories.size(); variant++) {
                     Answer.Builder answer = new Answer.Builder(Query.hasRowOrder(query.sql()));
@@ -99,19 +125,30 @@ final class QueryPool {
         return queries;
     }
 
-    private static List<Query> generateQueries(List<List<String>> objects, Random random) {
+    private static List<String> listScanTemplates(List<TemplateSet> templateSets) {
+        return templateSets.stream()
+                .flatMap(templateSet -> switch (templateSet) {
+                    case STANDARD -> SCAN_TEMPLATES.stream();
+                    case WIDE -> WIDE_TEMPLATES.stream();
+                    case NONDETERMINISTIC -> NONDETERMINISTIC_TEMPLATES.stream();
+                })
+                .toList();
+    }
+
+    private static List<Query> generateQueries(List<List<String>> objects, List<TemplateSet> templateSets, Random random) {
         List<Query> queries = new ArrayList<>();
-        for (String template : SCAN_TEMPLATES) {
+        for (String template : listScanTemplates(templateSets)) {
             random.ints(CONSTANTS_PER_TEMPLATE, 10, 100)
                     .forEach(constant -> queries.add(
                             new Query(Query.Kind.SCAN, template.replace("#", Integer.toString(constant)), List.of())));
         }
+        String objectColumns = templateSets.contains(TemplateSet.WIDE) ? "*" : "object_id, ra, dec, r_psf_flux";
         Supplier<List<String>> sampler = () -> objects.get(random.nextInt(objects.size()));
         for (int index = 0; index < LOOKUPS_PER_TEMPLATE; index++) {
             String idList =
                     Stream.generate(sampler).limit(9).map(List::getFirst).collect(Collectors.joining(", "));
             for (String sql : List.of(
-                    "SELECT object_id, ra, dec, r_psf_flux FROM @object WHERE object_id = "
+                    "SELECT " + objectColumns + " FROM @object WHERE object_id = "
                             + sampler.get().getFirst(),
                     "SELECT object_id, tract, object_class FROM @object WHERE object_id IN (" + idList + ")",
                     "SELECT detection_id, mjd, psf_flux FROM @detection WHERE object_id IN (" + idList
