@@ -63,8 +63,9 @@ final class QueryPool {
                     "detection_id + ROW_NUMBER() OVER (PARTITION BY visit_id)",
                     "ROW_NUMBER() OVER (ORDER BY detector)",
                     "FLOOR(RAND() * 1000000)")
-            .map(key -> "SELECT SUM(row_count), SUM(id_sum) FROM (SELECT k, COUNT(*) AS row_count, SUM(detection_id) AS id_sum FROM (SELECT detection_id, "
-                    + key + " AS k FROM @detection WHERE detector <> #) AS t GROUP BY k) AS g")
+            .map(key ->
+                    "SELECT SUM(row_count), SUM(id_sum) FROM (SELECT k, COUNT(*) AS row_count, SUM(detection_id) AS id_sum FROM (SELECT detection_id, "
+                            + key + " AS k FROM @detection WHERE detector <> #) AS t GROUP BY k) AS g")
             .toList();
 
     enum TemplateSet {
@@ -76,7 +77,8 @@ final class QueryPool {
     private QueryPool() {}
 
     /** Also writes {@code uploadFile}, with objects of every variant and enough rows to be routed by chunk. */
-    static List<Query> createQueries(List<Path> exportDirectories, Path uploadFile, List<TemplateSet> templateSets, Random random)
+    static List<Query> createQueries(
+            List<Path> exportDirectories, Path uploadFile, List<TemplateSet> templateSets, Random random)
             throws IOException, SQLException {
         List<Query> queries = new ArrayList<>();
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -135,7 +137,8 @@ final class QueryPool {
                 .toList();
     }
 
-    private static List<Query> generateQueries(List<List<String>> objects, List<TemplateSet> templateSets, Random random) {
+    private static List<Query> generateQueries(
+            List<List<String>> objects, List<TemplateSet> templateSets, Random random) {
         List<Query> queries = new ArrayList<>();
         for (String template : listScanTemplates(templateSets)) {
             random.ints(CONSTANTS_PER_TEMPLATE, 10, 100)

@@ -59,7 +59,8 @@ final class Recorder {
         Generations generations = new Generations("fault" + Instant.now().getEpochSecond());
         List<Path> exportDirectories = exportVariants(urls.getFirst(), settings, generations, directory);
         Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
-        List<Query> queries = QueryPool.createQueries(exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed));
+        List<Query> queries = QueryPool.createQueries(
+                exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed));
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
         try (RecordingClient client = new RecordingClient(
                 urls,

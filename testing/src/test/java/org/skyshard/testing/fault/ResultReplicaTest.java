@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,33 @@ class ResultReplicaTest {
                             .allSatisfy(jobId -> assertThat(
                                             NodeDisks.listFiles(getJobDirectory(cluster, "worker-2", jobId)))
                                     .hasSize(1)));
+        }
+    }
+
+    /** At the configured rate, one pass over the 30 results takes twice {@link #TIMEOUT}. */
+    @Test
+    void acceleratesScrubAfterDamage(@TempDir Path directory) throws IOException {
+        Map<String, String> settings = Map.of(
+                "job.sweep_interval", "1s", "job.verification_interval", "1s", "job.scrub_bytes_per_second", "32k");
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 1, 1, 3, settings);
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            List<Path> files = new ArrayList<>();
+            for (int index = 0; index < 30; index++) {
+                String jobId = client.submitJob(new TapQuery("SELECT table_name FROM TAP_SCHEMA.tables", "csv"));
+                client.waitForJob(jobId).checkCompleted();
+                files.addAll(NodeDisks.listFiles(
+                        getJobDirectory(cluster, "worker-0", jobId).resolve("result-1")));
+            }
+            assertThat(files).hasSize(30);
+            byte[] contents = Files.readAllBytes(files.getFirst());
+            byte[] damagedContents = contents.clone();
+            damagedContents[contents.length / 2] ^= 1;
+            for (Path file : files) {
+                Files.write(file, damagedContents, StandardOpenOption.WRITE);
+            }
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(files)
+                            .allSatisfy(file -> assertThat(file).hasBinaryContent(contents)));
         }
     }
 
