@@ -1,7 +1,7 @@
 package org.skyshard.cli;
 
 import java.util.Locale;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.SettingType;
 import picocli.CommandLine;
 
 /** Converts an option such as {@code 512m} or {@code 4GiB} to bytes. */
@@ -9,7 +9,7 @@ public final class ByteSizeConverter implements CommandLine.ITypeConverter<Long>
     @Override
     public Long convert(String text) {
         try {
-            return Settings.parseBytes(text);
+            return SettingType.parseBytes(text);
         } catch (IllegalArgumentException failure) {
             throw new CommandLine.TypeConversionException(failure.getMessage());
         }

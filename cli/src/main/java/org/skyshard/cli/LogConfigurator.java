@@ -10,9 +10,8 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import java.util.List;
-import org.skyshard.cluster.Settings;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -31,18 +30,14 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
     /** Applies the settings {@code log.format}, {@code log.level} and {@code log.library_level}. */
     public static void configureNodeLogging(Settings settings) {
-        String format = settings.getString("log.format", "text");
-        if (!List.of("text", "json").contains(format)) {
-            throw new SkyshardException(
-                    ErrorCode.INVALID_INPUT, "setting log.format must be text or json, but is '" + format + "'");
-        }
+        String format = settings.getValue(NodeSettings.LOG_FORMAT);
         LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
         loggers.reset();
         configureLoggers(
                 loggers,
                 format.equals("json"),
-                Level.toLevel(settings.getString("log.level", ""), Level.INFO),
-                Level.toLevel(settings.getString("log.library_level", ""), Level.WARN));
+                Level.toLevel(settings.getValue(NodeSettings.LOG_LEVEL), Level.INFO),
+                Level.toLevel(settings.getValue(NodeSettings.LOG_LIBRARY_LEVEL), Level.WARN));
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
     }

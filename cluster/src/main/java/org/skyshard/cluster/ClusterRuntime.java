@@ -45,6 +45,8 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoScheduler;
@@ -78,20 +80,15 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
             NodeCredentials.checkBindHost(configuration.bindHost(), credentials);
             disks = new NodeDisks(configuration);
             resources.push(disks);
-            double reservePercent = settings.getDouble("disk.repair_reserve_percent", 5);
-            if (!(reservePercent >= 0 && reservePercent <= 100)) {
-                throw new SkyshardException(
-                        ErrorCode.INVALID_INPUT,
-                        "disk.repair_reserve_percent must be between 0 and 100, but is " + reservePercent);
-            }
+            double reservePercent = settings.getValue(NodeSettings.DISK_REPAIR_RESERVE_PERCENT);
             disks.getDirectories().stream()
                     .filter(DataDirectory::isHealthy)
                     .forEach(directory -> directory.reserveForRepair(reservePercent / 100));
             LocalFileStore files =
-                    new LocalFileStore(disks.getDirectories(), settings.getBytes("disk.reserved_bytes", 128 << 20));
+                    new LocalFileStore(disks.getDirectories(), settings.getValue(NodeSettings.DISK_RESERVED_BYTES));
             metadata = new ZooKeeperStore(
                     configuration.metadataAddresses(),
-                    settings.getDuration("metadata.session_timeout", ZooKeeperStore.DEFAULT_SESSION_TIMEOUT),
+                    settings.getValue(NodeSettings.METADATA_SESSION_TIMEOUT),
                     credentials);
             resources.push(metadata::close);
             server = new RpcServer(configuration.id(), configuration.bindHost(), configuration.rpcPort(), credentials);
@@ -129,9 +126,7 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         NodeRegistration created = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
         registration = created;
         if (configuration.role() == NodeRole.WORKER) {
-            disks.startWatchdogs(
-                    configuration.settings().getDuration("disk.timeout", Duration.ofSeconds(60)),
-                    created::setSuspended);
+            disks.startWatchdogs(configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), created::setSuspended);
         }
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
     }
@@ -233,11 +228,9 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
                 ? ""
                 : configuration
                         .settings()
-                        .getString(
-                                "http.url",
-                                "http://"
-                                        + HostAndPort.fromParts(
-                                                configuration.advertisedHost(), configuration.httpPort()));
+                        .findValue(NodeSettings.HTTP_URL)
+                        .orElse("http://"
+                                + HostAndPort.fromParts(configuration.advertisedHost(), configuration.httpPort()));
         return new NodeInfo(
                 configuration.id(),
                 configuration.role(),

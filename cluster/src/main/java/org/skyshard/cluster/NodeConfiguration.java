@@ -3,6 +3,7 @@ package org.skyshard.cluster;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

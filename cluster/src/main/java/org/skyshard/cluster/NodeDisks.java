@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.skyshard.cluster.file.DataDirectory;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -31,7 +32,10 @@ final class NodeDisks implements Subscription {
                 Splitter.on(',')
                         .trimResults()
                         .omitEmptyStrings()
-                        .splitToStream(configuration.settings().getString("disk.extra_directories", ""))
+                        .splitToStream(configuration
+                                .settings()
+                                .findValue(NodeSettings.DISK_EXTRA_DIRECTORIES)
+                                .orElse(""))
                         .map(name -> Path.of(name).normalize())
                         .distinct()
                         .forEach(parent -> addExtraDirectory(parent, configuration.id()));

@@ -16,6 +16,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
+import org.skyshard.cluster.setting.Settings;
 
 /** One metadata member and any number of node runtimes in the test's JVM, with real sockets and files. */
 public final class InProcessCluster implements AutoCloseable {

@@ -4,7 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RunningQueryService;
@@ -71,7 +72,7 @@ public final class CoordinatorNode implements AutoCloseable {
     /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */
     private static AdmissionQueue createAdmissionQueue(NodeRuntime runtime) {
         Settings settings = runtime.getConfiguration().settings();
-        int clusterSlotCount = settings.getInt("admission.scan_slots", 360);
+        int clusterSlotCount = settings.getValue(NodeSettings.ADMISSION_SCAN_SLOTS);
         AdmissionQueue admission = new AdmissionQueue(
                 () -> Math.max(
                         1,
@@ -81,7 +82,7 @@ public final class CoordinatorNode implements AutoCloseable {
                                         runtime.getMembership()
                                                 .getCoordinators()
                                                 .size())),
-                settings.getInt("admission.user_scan_slots", Integer.MAX_VALUE));
+                settings.findValue(NodeSettings.ADMISSION_USER_SCAN_SLOTS).orElse(Integer.MAX_VALUE));
         runtime.getCounters().registerGauge("running_scans", admission::getRunningCount);
         runtime.getCounters().registerGauge("queued_scans", admission::getWaitingCount);
         return admission;

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.CoordinatorNode;
 import org.skyshard.tap.admin.QueryRoutes;
@@ -75,7 +76,10 @@ public final class TapServer implements AutoCloseable {
                 node.bindHost(),
                 node.httpPort(),
                 node.dataDirectory().resolve("http"),
-                node.settings().findString("http.configuration").map(Path::of).orElse(null));
+                node.settings()
+                        .findValue(NodeSettings.HTTP_CONFIGURATION)
+                        .map(Path::of)
+                        .orElse(null));
         return new TapServer(
                 options,
                 new ClusterBackend(runtime, coordinator.getQueryService(), coordinator.getJobService()),

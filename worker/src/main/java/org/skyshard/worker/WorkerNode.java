@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
@@ -40,11 +41,20 @@ public final class WorkerNode implements AutoCloseable {
         long bufferBytes = Math.min(heapBytes / 4, diskCount * (128L << 20) + heapBytes / 16);
         ConvoySettings settings = new ConvoySettings(
                 new ScheduleLimits(
-                        configuration.settings().getInt("scan.threads", configuration.coreCount()),
+                        configuration
+                                .settings()
+                                .findValue(NodeSettings.SCAN_THREADS)
+                                .orElse(configuration.coreCount()),
                         diskCount,
-                        configuration.settings().getBytes("scan.read_ahead", bufferBytes)),
-                configuration.settings().getBoolean("scan.sharing", true),
-                configuration.settings().getBoolean("scan.idle_priority", !local));
+                        configuration
+                                .settings()
+                                .findValue(NodeSettings.SCAN_READ_AHEAD)
+                                .orElse(bufferBytes)),
+                configuration.settings().getValue(NodeSettings.SCAN_SHARING),
+                configuration
+                        .settings()
+                        .findValue(NodeSettings.SCAN_IDLE_PRIORITY)
+                        .orElse(!local));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);

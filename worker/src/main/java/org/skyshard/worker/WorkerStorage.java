@@ -6,10 +6,10 @@ import java.util.Locale;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.release.WorkerReleases;
-import org.skyshard.common.ErrorCode;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -43,23 +43,14 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
 
     private static StorageOptions readOptions(NodeConfiguration configuration) {
         Settings settings = configuration.settings();
-        String modeName = settings.getString(
-                "scan.mode", StorageOptions.DEFAULTS.scanMode().name());
-        StorageOptions.ScanMode mode;
-        try {
-            mode = StorageOptions.ScanMode.valueOf(modeName.toUpperCase(Locale.ROOT));
-        } catch (IllegalArgumentException e) {
-            throw new SkyshardException(
-                    ErrorCode.INVALID_INPUT,
-                    "setting scan.mode must be auto, mapped, buffered or direct, but is '" + modeName + "'",
-                    e);
-        }
+        StorageOptions.ScanMode mode = StorageOptions.ScanMode.valueOf(
+                settings.getValue(NodeSettings.SCAN_MODE).toUpperCase(Locale.ROOT));
         return new StorageOptions(
                 mode,
-                settings.getBytes("storage.directory_cache", configuration.memoryBytes() / 10),
-                settings.getBytes("scan.bytes_per_second", 0),
-                settings.getInt("scan.reads_per_second", 0),
-                settings.getBytes("scan.page_cache", -1));
+                settings.findValue(NodeSettings.STORAGE_DIRECTORY_CACHE).orElse(configuration.memoryBytes() / 10),
+                settings.findValue(NodeSettings.SCAN_BYTES_PER_SECOND).orElse(0L),
+                settings.findValue(NodeSettings.SCAN_READS_PER_SECOND).orElse(0),
+                settings.findValue(NodeSettings.SCAN_PAGE_CACHE).orElse(-1L));
     }
 
     ReleaseManifest getManifest(String manifestHash) {

@@ -15,7 +15,7 @@ import org.skyshard.cli.Main;
 import org.skyshard.cli.node.JvmOptions;
 import org.skyshard.cli.node.NodeUrls;
 import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 
 /** One node of a local cluster. Its process is found again through a PID file. */

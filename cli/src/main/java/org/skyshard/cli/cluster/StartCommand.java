@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.ByteSizeConverter;
 import org.skyshard.cli.Terminal;
 import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.SettingNames;
 import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import picocli.CommandLine.Command;
@@ -119,7 +119,7 @@ final class StartCommand implements Callable<Integer> {
         Map<String, String> mergedSettings = new HashMap<>(base.settings());
         mergedSettings.putAll(settings);
         mergedSettings.values().removeIf(String::isEmpty);
-        SettingNames.validateNames(mergedSettings.keySet());
+        Settings.validateValues(mergedSettings);
         // The nodes have another working directory.
         mergedSettings.computeIfPresent(
                 "http.configuration",

@@ -5,14 +5,14 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import org.skyshard.cluster.BackgroundTask;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 
 /**
  * Returns the heap of an idle node to the operating system; a busy node's heap never shrinks ({@link JvmOptions}). The
  * collection is a full one, because G1's periodic collections leave hundreds of megabytes of garbage for minutes.
  */
 final class IdleHeapReleaser implements AutoCloseable {
-    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
     /** An average over the timeout, because the passes that check replicas allocate megabytes at once. */
     private static final long MAX_IDLE_BYTES_PER_SECOND = 1 << 20;
@@ -29,7 +29,7 @@ final class IdleHeapReleaser implements AutoCloseable {
     private Duration idleDuration = Duration.ZERO;
 
     IdleHeapReleaser(Settings settings) {
-        idleTimeout = settings.getDuration("memory.idle_timeout", DEFAULT_IDLE_TIMEOUT);
+        idleTimeout = settings.getValue(NodeSettings.MEMORY_IDLE_TIMEOUT);
         timer.start();
     }
 

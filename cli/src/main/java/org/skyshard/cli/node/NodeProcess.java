@@ -11,8 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.skyshard.cli.LogConfigurator;
 import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.SettingNames;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.Settings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +34,6 @@ final class NodeProcess {
                     .forEach(output::println);
             return;
         }
-        SettingNames.validateNames(options.settings.keySet());
         LogConfigurator.configureNodeLogging(new Settings(options.settings));
         Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler(Runtime.getRuntime()::halt));
         Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.cluster.CredentialsCommand;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.setting.Settings;
 import picocli.CommandLine.Option;
 
 /** The options that coordinators and workers have in addition to {@link NodeOptions}. */

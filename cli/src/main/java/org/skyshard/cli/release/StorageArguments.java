@@ -1,7 +1,7 @@
 package org.skyshard.cli.release;
 
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.SettingType;
 import org.skyshard.coordinator.release.LoadOptions;
 import picocli.CommandLine.Option;
 
@@ -27,7 +27,7 @@ final class StorageArguments {
     private boolean publish;
 
     LoadOptions toOptions() {
-        return new LoadOptions(replication, chunkSize == null ? null : Settings.parseBytes(chunkSize), gridOrder);
+        return new LoadOptions(replication, chunkSize == null ? null : SettingType.parseBytes(chunkSize), gridOrder);
     }
 
     boolean shouldPublish() {

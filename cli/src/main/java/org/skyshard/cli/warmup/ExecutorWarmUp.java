@@ -10,6 +10,7 @@ import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.storage.ReleaseManifest;
 import org.slf4j.Logger;
@@ -53,7 +54,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
         boolean isEnabledByDefault = configuration.coreCount() >= MIN_CORE_COUNT
                 && configuration.memoryBytes() >= MIN_HEAP_BYTES
                 && hasOptimizingCompiler();
-        if (configuration.settings().getBoolean("scan.warm_up", isEnabledByDefault)) {
+        if (configuration.settings().findValue(NodeSettings.SCAN_WARM_UP).orElse(isEnabledByDefault)) {
             Thread.ofPlatform().daemon().name("warm-up").start(warmUp::runWarmUp);
         }
         return warmUp;

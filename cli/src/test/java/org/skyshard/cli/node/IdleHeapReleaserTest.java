@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.Settings;
 
 class IdleHeapReleaserTest {
     @Test

@@ -25,6 +25,8 @@ import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /** {@link MetadataStore} over ZooKeeper. */
 public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
-    public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(6);
+    public static final Duration DEFAULT_SESSION_TIMEOUT =
+            Settings.EMPTY.getValue(NodeSettings.METADATA_SESSION_TIMEOUT);
 
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
     private static final String BARRIER_PATH = "/barrier";

@@ -20,6 +20,7 @@ import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicationReport;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.ReleaseManifest;
@@ -52,7 +53,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         lease = new CatalogLease(
                 services.metadata(),
                 services.localNode().id(),
-                services.settings().getDuration("release.lease", Duration.ofSeconds(10)),
+                services.settings().getValue(NodeSettings.RELEASE_LEASE),
                 loader::requestRun);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.skyshard.cluster.Counters;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.file.FileFetcher;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.RemoteFiles;
@@ -20,6 +19,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.setting.Settings;
 
 /** The services of a node on which its release components are built. */
 public record ReleaseServices(

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -34,8 +35,9 @@ final class ReplicaFetcher {
     ReplicaFetcher(ReleaseServices services, Consumer<String> invalidationListener) {
         this.services = services;
         this.invalidationListener = invalidationListener;
-        rateLimiter =
-                RateLimiter.create((double) services.settings().getBytes("repair.bytes_per_second", Long.MAX_VALUE));
+        rateLimiter = RateLimiter.create((double) services.settings()
+                .findValue(NodeSettings.REPAIR_BYTES_PER_SECOND)
+                .orElse(Long.MAX_VALUE));
     }
 
     /**

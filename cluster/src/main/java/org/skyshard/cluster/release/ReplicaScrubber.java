@@ -1,7 +1,6 @@
 package org.skyshard.cluster.release;
 
 import com.google.common.util.concurrent.RateLimiter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.io.IoClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,25 +21,25 @@ final class ReplicaScrubber implements AutoCloseable {
     private final BackgroundTask task;
 
     ReplicaScrubber(ReleaseServices services, Supplier<List<FileInfo>> assignedFiles, Consumer<String> damageListener) {
-        RateLimiter rate = RateLimiter.create((double) services.settings().getBytes("scrub.bytes_per_second", 8 << 20));
+        RateLimiter rate =
+                RateLimiter.create((double) services.settings().getValue(NodeSettings.SCRUB_BYTES_PER_SECOND));
         LongAdder scrubbedBytes = services.counters().getCounter("scrubbed_bytes");
-        task = new BackgroundTask(
-                "replica-scrubber", services.settings().getDuration("scrub.interval", Duration.ofHours(1)), () -> {
-                    // In random order, so that restarts during a pass leave no file unread.
-                    List<FileInfo> files = new ArrayList<>(assignedFiles.get());
-                    Collections.shuffle(files);
-                    for (FileInfo file : files) {
-                        if (Thread.currentThread().isInterrupted()) {
-                            return;
-                        }
-                        if (services.files().hasExpectedSize(file)
-                                && !services.files().isIntact(file, IoClass.SCRUB, rate::acquire)) {
-                            LOG.warn("file {} failed its checksum", file.name());
-                            damageListener.accept(file.name());
-                        }
-                        scrubbedBytes.add(file.sizeBytes());
-                    }
-                });
+        task = new BackgroundTask("replica-scrubber", services.settings().getValue(NodeSettings.SCRUB_INTERVAL), () -> {
+            // In random order, so that restarts during a pass leave no file unread.
+            List<FileInfo> files = new ArrayList<>(assignedFiles.get());
+            Collections.shuffle(files);
+            for (FileInfo file : files) {
+                if (Thread.currentThread().isInterrupted()) {
+                    return;
+                }
+                if (services.files().hasExpectedSize(file)
+                        && !services.files().isIntact(file, IoClass.SCRUB, rate::acquire)) {
+                    LOG.warn("file {} failed its checksum", file.name());
+                    damageListener.accept(file.name());
+                }
+                scrubbedBytes.add(file.sizeBytes());
+            }
+        });
         task.start();
     }
 

@@ -12,6 +12,7 @@ import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaIndex;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,9 +68,8 @@ final class ReplicationManager {
         this.monitor = monitor;
         this.reporter = reporter;
         store = new CatalogStore(services.metadata());
-        repairDelay = services.settings().getDuration("repair.delay", Duration.ofSeconds(60));
-        stallDetector =
-                new CopyStallDetector(services.settings().getDuration("repair.stall_timeout", Duration.ofSeconds(60)));
+        repairDelay = services.settings().getValue(NodeSettings.REPAIR_DELAY);
+        stallDetector = new CopyStallDetector(services.settings().getValue(NodeSettings.REPAIR_STALL_TIMEOUT));
     }
 
     void runMaintenance(CatalogSnapshot snapshot) {

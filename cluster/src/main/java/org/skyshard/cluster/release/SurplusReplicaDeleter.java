@@ -10,6 +10,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -29,7 +30,7 @@ final class SurplusReplicaDeleter implements AutoCloseable {
             CopyScheduler copies,
             Consumer<String> deletionListener) {
         this.services = services;
-        deletionDelay = services.settings().getDuration("repair.deletion_delay", Duration.ofMinutes(10));
+        deletionDelay = services.settings().getValue(NodeSettings.REPAIR_DELETION_DELAY);
         Duration interval = Duration.ofSeconds(Math.clamp(deletionDelay.toSeconds() / 10, 1, 60));
         task = new BackgroundTask("replica-deleter", interval, () -> {
             for (ReplicaInventory inventory : inventories) {

@@ -18,7 +18,6 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
@@ -27,6 +26,7 @@ import org.skyshard.cluster.proto.CounterServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.setting.Settings;
 
 @Isolated("ZooKeeper selects its transport by a system property")
 class NodeCredentialsTest {

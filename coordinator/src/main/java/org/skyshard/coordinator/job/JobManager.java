@@ -13,10 +13,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -73,7 +74,8 @@ public final class JobManager implements JobService, AutoCloseable {
             PartialFetcher fetcher) {
         Settings settings = runtime.getConfiguration().settings();
         this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog());
-        this.files = new JobFiles(runtime.getReplicatedFiles(), Math.max(2, settings.getInt("job.replication", 3)));
+        this.files = new JobFiles(
+                runtime.getReplicatedFiles(), Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
         this.lister = new JobLister(runtime.getMetadataStore(), store);
         this.attachments = new JobAttachments(store, files);
         this.context = new JobContext(
@@ -88,18 +90,18 @@ public final class JobManager implements JobService, AutoCloseable {
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
                 new UploadBudget(runtime.getConfiguration().memoryBytes() / 3),
                 new ByteQuotas(lister));
-        this.retention = settings.getDuration("job.retention", Duration.ofDays(7));
+        this.retention = settings.getValue(NodeSettings.JOB_RETENTION);
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);
         this.phaseWaiter = new PhaseWaiter(store);
         this.progressReader = new ProgressReader(context, supervisor);
-        Duration sweepInterval = settings.getDuration("job.sweep_interval", Duration.ofSeconds(15));
-        Duration verificationInterval = settings.getDuration("job.verification_interval", Duration.ofMinutes(30));
+        Duration sweepInterval = settings.getValue(NodeSettings.JOB_SWEEP_INTERVAL);
+        Duration verificationInterval = settings.getValue(NodeSettings.JOB_VERIFICATION_INTERVAL);
         this.sweeper = new JobSweeper(context);
         ResultScrubber scrubber = new ResultScrubber(
                 context,
                 sweeper::listJobsWithFiles,
-                Math.max(1, settings.getBytes("job.scrub_bytes_per_second", 1 << 20)));
+                Math.max(1, settings.getValue(NodeSettings.JOB_SCRUB_BYTES_PER_SECOND)));
         this.scrubbing = new BackgroundTask("result scrub", verificationInterval, scrubber::scrubJobs);
         this.sweeping = new BackgroundTask("job sweep", sweepInterval, sweeper::sweepJobs);
     }

@@ -13,6 +13,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -37,9 +38,8 @@ public final class QueryPreparer {
 
     public QueryPreparer(NodeRuntime runtime) {
         this.runtime = runtime;
-        planner = new Planner(PlannerOptions.scaleTo(runtime.getConfiguration()
-                .settings()
-                .getBytes("planner.exchange_bytes", PlannerOptions.DEFAULT.gatherBytes())));
+        planner = new Planner(PlannerOptions.scaleTo(
+                runtime.getConfiguration().settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
     }
 
     public void warmUp() {

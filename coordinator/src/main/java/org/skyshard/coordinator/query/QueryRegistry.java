@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.skyshard.cluster.Settings;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryCost;
@@ -25,8 +26,8 @@ public final class QueryRegistry {
     private final Duration jobTimeLimit;
 
     public QueryRegistry(Settings settings) {
-        syncTimeLimit = settings.getDuration("query.sync_time_limit", Duration.ZERO);
-        jobTimeLimit = settings.getDuration("job.time_limit", Duration.ZERO);
+        syncTimeLimit = settings.findValue(NodeSettings.QUERY_SYNC_TIME_LIMIT).orElse(Duration.ZERO);
+        jobTimeLimit = settings.findValue(NodeSettings.JOB_TIME_LIMIT).orElse(Duration.ZERO);
     }
 
     /** Registers the calling thread's synchronous query, which a cancellation interrupts. */

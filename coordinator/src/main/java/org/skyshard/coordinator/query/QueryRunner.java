@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.Settings;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -75,7 +74,8 @@ public final class QueryRunner {
         runtime.getCounters().registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits =
                 new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
-        this.settings = readSettings(runtime.getConfiguration().settings());
+        this.settings =
+                SchedulerSettings.readSettings(runtime.getConfiguration().settings());
         this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings, Lane.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
         this.bulkLocator = new IdLocator(runtime, health, settings, Lane.BULK);
@@ -85,19 +85,6 @@ public final class QueryRunner {
 
     public QueryRegistry getRegistry() {
         return registry;
-    }
-
-    private static SchedulerSettings readSettings(Settings settings) {
-        SchedulerSettings defaults = SchedulerSettings.DEFAULT;
-        return new SchedulerSettings(
-                settings.getDuration("query.heartbeat_timeout", defaults.heartbeatTimeout()),
-                settings.getDuration("query.progress_timeout", defaults.progressTimeout()),
-                settings.getDuration("query.unavailable_grace", defaults.unavailableGrace()),
-                settings.getDuration("query.unavailable_grace", defaults.maximumUnavailableGrace()),
-                settings.getDuration("query.holder_timeout", defaults.holderTimeout()),
-                settings.getDuration("query.replication_age", defaults.replicationAge()),
-                settings.getDuration("query.hedge_delay", defaults.hedgeDelay()),
-                settings.getInt("query.duplicated_percent", defaults.duplicatedPercent()));
     }
 
     /** A large cluster takes longer to restart, and its scans have more work to lose. */

@@ -24,6 +24,7 @@ import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.Peers;
@@ -243,12 +244,11 @@ final class LoadJob {
                 .setCoreCount(workers.stream().mapToInt(NodeInfo::coreCount).sum())
                 .setSegmentBytes(runtime.getConfiguration()
                         .settings()
-                        .getBytes(
-                                "load.segment_bytes",
-                                Math.clamp(
-                                        coreMemoryBytes / SEGMENTS_PER_CORE_MEMORY,
-                                        MINIMUM_SEGMENT_BYTES,
-                                        MAXIMUM_SEGMENT_BYTES)))
+                        .findValue(NodeSettings.LOAD_SEGMENT_BYTES)
+                        .orElse(Math.clamp(
+                                coreMemoryBytes / SEGMENTS_PER_CORE_MEMORY,
+                                MINIMUM_SEGMENT_BYTES,
+                                MAXIMUM_SEGMENT_BYTES)))
                 .build();
     }
 

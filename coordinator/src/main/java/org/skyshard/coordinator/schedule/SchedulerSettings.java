@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.schedule;
 
 import java.time.Duration;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 
 /**
  * The scheduler's deadlines.
@@ -23,15 +25,19 @@ public record SchedulerSettings(
         Duration replicationAge,
         Duration hedgeDelay,
         int duplicatedPercent) {
-    public static final SchedulerSettings DEFAULT = new SchedulerSettings(
-            Duration.ofSeconds(6),
-            Duration.ofSeconds(60),
-            Duration.ofSeconds(15),
-            Duration.ofMinutes(5),
-            Duration.ofMinutes(5),
-            Duration.ofMinutes(30),
-            Duration.ofMillis(40),
-            3);
+    public static final SchedulerSettings DEFAULT = readSettings(Settings.EMPTY);
+
+    public static SchedulerSettings readSettings(Settings settings) {
+        return new SchedulerSettings(
+                settings.getValue(NodeSettings.QUERY_HEARTBEAT_TIMEOUT),
+                settings.getValue(NodeSettings.QUERY_PROGRESS_TIMEOUT),
+                settings.getValue(NodeSettings.QUERY_UNAVAILABLE_GRACE),
+                settings.findValue(NodeSettings.QUERY_UNAVAILABLE_GRACE).orElse(Duration.ofMinutes(5)),
+                settings.getValue(NodeSettings.QUERY_HOLDER_TIMEOUT),
+                settings.getValue(NodeSettings.QUERY_REPLICATION_AGE),
+                settings.getValue(NodeSettings.QUERY_HEDGE_DELAY),
+                settings.getValue(NodeSettings.QUERY_DUPLICATED_PERCENT));
+    }
 
     public SchedulerSettings withHedgeDelay(Duration delay) {
         return new SchedulerSettings(

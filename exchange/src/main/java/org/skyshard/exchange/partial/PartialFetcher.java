@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.Failures;
@@ -38,7 +39,7 @@ public final class PartialFetcher {
     public PartialFetcher(NodeRuntime runtime, QueryScopes scopes) {
         this.runtime = runtime;
         this.scopes = scopes;
-        this.directHolderLimit = runtime.getConfiguration().settings().getInt("query.direct_producers", 100);
+        this.directHolderLimit = runtime.getConfiguration().settings().getValue(NodeSettings.QUERY_DIRECT_PRODUCERS);
         this.relayedTransferCount = runtime.getCounters().getCounter("relayed_transfers");
         this.routedRowCount = runtime.getCounters().getCounter("routed_rows_received");
     }

@@ -17,6 +17,7 @@ import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.JobIdList;
@@ -55,11 +56,15 @@ public final class QueryScopes {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
         this.nodeId = configuration.id();
-        this.leaseDuration = configuration.settings().getDuration("query.partial_lease", Duration.ofMinutes(2));
+        this.leaseDuration = configuration.settings().getValue(NodeSettings.QUERY_PARTIAL_LEASE);
         this.fileStore = runtime.getFileStore();
-        this.diskQuotaBytes = configuration.settings().getBytes("query.disk_quota", 1L << 40);
+        this.diskQuotaBytes = configuration.settings().getValue(NodeSettings.QUERY_DISK_QUOTA);
         this.scanMemory = new MemoryBudget(
-                configuration.settings().getBytes("query.scan_memory", configuration.memoryBytes() * 2 / 5), null);
+                configuration
+                        .settings()
+                        .findValue(NodeSettings.QUERY_SCAN_MEMORY)
+                        .orElse(configuration.memoryBytes() * 2 / 5),
+                null);
         this.interactiveMemory = new MemoryBudget(configuration.memoryBytes() / 10, null);
         this.outputMemory = new MemoryBudget(configuration.memoryBytes() / 16, null);
         this.openFiles = Caffeine.newBuilder()
