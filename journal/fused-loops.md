@@ -3,8 +3,8 @@
 ## Problem
 The cached mix was 3.9 times DuckDB against a goal of 10. Group assignment, exact sums and arithmetic were half of its profile, and
 hand-written loops with row-wise states had been 2.3 to 3.0 times faster on eight scans. The plan was to generate such loops.
-**That failed:** three designs were slower than the separate passes that they replaced. Generated arithmetic gained 3.5%, and
-larger batches 22%.
+**That failed:** three designs were slower than the separate passes that they replaced. Generated arithmetic gained 3.5%.
+Larger batches gained 22% on one thread, but lost on 32 and were removed.
 
 ## Method
 One thread ran whole plans over the chunk files of 20 million detections and 40,000 visits (or every second or third chunk), on an
@@ -47,8 +47,19 @@ the row list and the overflow test, plus 0.7 for transposing. A loop that also e
 | Compacting selected rows by vector compression from one row in 16 (8 for doubles) | -0.7% |
 
 **Batches.** Methods that do almost nothing, such as a constructor, took about 500 ns for each call: between two batches the other
-queries evict a query's nodes, tables and states. Batches of 262,144 rows gained nothing more. Vectors are in no memory budget, so
-the size doubles at 192, 384 and 768 MB of heap for each core, and only for six or more queries: a lone scan keeps its batches.
+queries evict a query's nodes, tables and states. Batches of 262,144 rows gained nothing more. e2680a8 enlarged the batches of six or more queries.
+
+**That was wrong for a whole worker**, presumably because one pinned thread had far more of the shared cache than each of 32 has.
+On an otherwise idle machine with 32 cores, 80 `science-held-out` scans of 100 million detections took:
+
+| rows in a batch | seconds | processor seconds |
+| --- | --- | --- |
+| 16,384 (kept) | 1.69, 1.78, 1.73 | 45, 47, 46 |
+| 32,768 | 1.92, 1.87 | 47, 50 |
+| 65,536 | 2.01 | 55 |
+| 131,072 (another machine of the same type) | 4.4, 3.0, 3.1 | 82, 77, 79 |
+
+This is the one decision for which the held-out templates were used. Workers with few cores were not compared.
 
 **Arithmetic.** A tree of cheap DOUBLE functions becomes one scalar loop, built with the ClassFile API, which the JIT compiler vectorizes.
 Unlike Vector API code, it is not hundreds of times slower until then. A product of two REAL columns takes 0.12 ns, and six steps with a

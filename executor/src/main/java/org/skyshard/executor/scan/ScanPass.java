@@ -30,22 +30,10 @@ final class ScanPass {
     private static final Comparator<Consumer> COLUMN_ORDER =
             Comparator.comparing(Consumer::columns, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
 
-    private static final long HEAP_BYTES_PER_CORE =
-            Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors();
-
     /** Very wide queries get smaller batches, so that one thread's vectors stay within this size. */
-    private static final int MAXIMUM_VECTOR_BYTES = Math.clamp(HEAP_BYTES_PER_CORE / 8, 32 << 20, 256 << 20);
+    private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
-
-    /**
-     * From this many queries on, each evicts the others' state from the cache, so batches are larger if the heap allows
-     * it. See journal/fused-loops.md.
-     */
-    private static final int MINIMUM_LARGE_BATCH_VIEW_COUNT = 6;
-
-    private static final int LARGE_BATCH_FACTOR =
-            Integer.highestOneBit(Math.clamp(HEAP_BYTES_PER_CORE / (96 << 20), 1, 8));
 
     private int batchRowCount;
 
@@ -113,7 +101,6 @@ final class ScanPass {
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
         }
         schedule = new ReleaseSchedule(views);
-        batchRowCount *= views.size() >= MINIMUM_LARGE_BATCH_VIEW_COUNT ? LARGE_BATCH_FACTOR : 1;
         int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
         batchRowCount =
                 Math.min(batchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
