@@ -104,7 +104,102 @@ Every run below has `--set scan.reads_per_second=150`. "Large" is `--objects 150
 Ten runs with 319 faults on the preceding commits had 16 violations: 14 uploads, the lost extraction and the lost pin.
 The ledger mutant of `b95a477` gave 3 wrong answers with seed 8410 and 11 with seed 8411.
 
+### Totals, and other measurements of that time
+
+**One machine.** Eight runs with 360 faults on commit `b95a477`, up to seven at once on 20 of 32 shared cores. The data is
+small: 6,000 or 15,000 objects in each release, and 10 or 30 lookups and cones per second.
+
+| faults | count | answered and checked | count |
+| --- | --- | --- | --- |
+| kill, pause | 48, 64 | ID lookups, cones | 36,771, 18,080 |
+| empty disk, old disk, lost worker | 42, 38, 6 | synchronous scans | 5,182 |
+| flipped bytes (6 on a coordinator, without effect), full disk | 29, 32 | jobs, aborts | 4,782, 567 |
+| partition, worker partition, clock jump | 30, 17, 17 | result downloads | 21,567 |
+| drain, quorum loss, cluster restart | 13, 14, 10 | publishes, drops | 293, 285 |
+
+There was no wrong or partial answer, no lost or failed job, no lost result and no mixed or stale release. The lookups that
+the latency rule covers had a p99 of 0.04 to 0.14 s in each run, and at most 1.97 s in the worst 10 s. In the four runs above 1 s,
+the worst window was the start of the load. **18 requests violated `FORBIDDEN_ERROR`**, for two reasons that the checker does not excuse:
+
+| requests | cause |
+| --- | --- |
+| 16 uploads | Their coordinator's disk was full, so it refused them with 503 ([operations.md](operations.md#coordinators)). |
+| 2 downloads | The jobs completed while two of four workers were down. The other two were killed 6 s after those returned, before a third replica existed. Both results were readable again afterwards. |
+
+Two lookups that named their release took 3.4 and 3.9 s, when a metadata member was partitioned during a `drop`.
+
+**Separate machines.** Ten workers, and three machines with a coordinator and a metadata member each, with TLS and 100
+lookups and cones per second. The ten faults were power loss of one machine, of all workers and of all machines, partitions
+in one and both directions, and clock jumps of 30 days. There was no violation in 16,263 ID lookups, 7,946 cones, 242 scans,
+367 jobs and 1,238 downloads. This run, on an earlier build, judged neither latency nor errors of availability. A later run on four workers
+judged both. It cut the power of one worker, of one coordinator with its metadata member, and twice of all machines. There was no violation in
+11,210 ID lookups, 52 jobs and 741 downloads, and the p99 of the worst 10 s was 1.6 s.
+
+**Planted defects.** Without the ledger's disjointness check, 12 pauses of workers at 50 lookups per second give 11
+`WRONG_ANSWER` violations, and 12 mixed faults with `query.duplicated_percent=30` give 3; a short run without a pause can give none. Without
+the file store's `fsync`, one power loss of all workers gives 28 `UNREADABLE_RESULT` violations.
+
+**Kills at 75% of a scan** of 1,092 chunks on 4 workers, which takes 51 s; one run each.
+
+| killed | outcome |
+| --- | --- |
+| a worker | 825 chunks were accepted. The other workers then executed 249 of the remaining 267, and none was revoked. |
+| the coordinator | The job resumed after 6.5 s with 815 of its 825 accepted chunks. The workers repeated 45 chunks, or 2.1 s of work. |
+
+**Overload.** With 3 workers, 6,000 objects and slow reads, 1,000 scans finish in 16 s. Another user's scan takes 0.4 s
+alone or beside stalled clients, 0.7 s beside 400 jobs or with full disks, and 3.1 s at the start of a cross join.
+
+## The third audit
+Scans, partial results, repair, the loader and result storage had all been redesigned. A reader who had written none of that repeated the check.
+
+**The scrub of results was too slow.** Both first runs reported `NO_RECOVERY`: 90 s after bits were flipped on a worker, 15 to 26 result
+files were still damaged. The new scrub reads 1 MiB/s for each worker and counts a file as at least 128 KiB, so a pass over 500 results
+takes at least 47 s, and minutes with a few large ones. `ShortFaultRunTest` has too few results to show that.
+
+| option | outcome |
+| --- | --- |
+| Raise the rate in the test | Rejected: it changes the test to fit the system. |
+| Raise the default rate | Rejected: healthy disks would pay for it all the time. |
+| After new damage, run the rest of the pass and one more at 16 times the rate | Chosen, since a disk seldom damages only one file. With the same seeds, each repair took under 30 s. A file's name triggers this once, so one that cannot be repaired does not keep the rate high. |
+
+A single damaged file that nobody reads still waits for the slow pass.
+
+**The load missed the new scan path.** No template had the 16 columns from which late materialization starts, no table had a row copy, and no
+exchange had a key that a rerun can change. `--templates` adds these, and leaves the default load as it was. They found nothing.
+No planted defect has shown that the nondeterministic templates can detect mixed attempts.
+
+| changed test | finding |
+| --- | --- |
+| `movesOtherUnitsPastOneWithoutIntactSource` | As strict. An impossible move is now withdrawn instead of kept; the unit must still stay, and the catalog must stop changing. `cluster drain` counts units, so it does not report success. |
+| The random placement test, now in `MovePlannerTest` | It has more faults and invariants, but allowed 20 planning rounds instead of 4, and did not bound the target's replica count. It now allows 5, one more for committing the copies, and has the bound. |
+| `CoordinatorPartitionTest.healPartition` | As strict. It only waits longer between tests. |
+| `SimulationTest` | Its limits are the same. Consumers may now outlast revoked input, so the invariant became one attempt for each chunk. With the row checksum disabled, it fails. |
+| The fault test | The checkers are the same, and the new options default to the former timing. |
+
+Suspicions that reading refuted: percentile bounds and range boundaries count as repeatable, and indeed neither depends on the order of its
+input; deleting `result-1` cannot remove `result-10`, because a prefix is a path; two workers cannot each delete a surplus replica
+because the other has one; a prefilter is not derived from the optional side of an outer join.
+
+Every run has `--set scan.reads_per_second=150`. "Wide" is `--load-files --templates WIDE,NONDETERMINISTIC --objects 4000 --chunk-size 4000000
+--release-seconds 60`. "Disks" is `--release-seconds 900 --roles WORKER,WORKER,WORKER,COORDINATOR --set query.replication_age=3s
+--kinds LOST_WORKER,POWER_LOSS,POWER_LOSS,OVERLAP,FLIPPED_BYTES,FLIPPED_BYTES,EMPTY_DISK,OLD_DISK,KILL,PAUSE,FULL_DISK`.
+
+| commit | seed | `--seconds` | faults | options | worst 10 s, p99 | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the fix | 9501 | 400 | 24 | large, `--load-files` | 0.79 s | 1 repair |
+| before the fix | 9502 | 400 | 14 | disks, duplicates | 1.01 s | 2 repairs |
+| before the fix | 9503 | 240 | 22 | wide | 1.10 s | 0 |
+| with the fix | 9501 | 400 | 40 | as above | 0.93 s | 0 |
+| with the fix | 9502 | 400 | 18 | as above | 0.24 s | 0 |
+| `2df35d8` | 9601 | 540 | 52 | large, relays, `--load-files --lookup-rate 30` | 0.91 s | 0 |
+| `2df35d8` | 9602 | 540 | 33 | disks with `OVERLAP` three times and a final `DRAIN`, duplicates, `--templates STANDARD,NONDETERMINISTIC` | 0.58 s | 1 repair |
+| `2df35d8` | 9603 | 540 | 54 | wide | 1.02 s | 0 |
+
+**Still open.** In seed 9602, bits were flipped on a worker that had returned empty some 10 s before, and so held only a few results. One stayed damaged,
+evidently because nothing accelerated the scrub. The rate is stated for each worker, but one pass serves all workers. A separate
+pass for each holder would verify a nearly empty worker within seconds, at the same rate. That has not been built.
+
 ## Limits
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with
 `--release-seconds` test chunk repair strictly. A result of several parts counts as repaired when one part is. Faults do not
-overlap, except for a second killed or paused worker, and for recovery that is still going on.
+overlap, except in `OVERLAP`, for a second killed or paused worker, and for recovery that is still going on.

@@ -60,3 +60,36 @@ The false alarms were the fuzzer's own or matters of dialect:
   in the next column, so each column is now weighted by its tolerance.
 - Greedy pairing rejected a right answer of 66,208 rows, because equality within a tolerance is not transitive. A row without a free
   partner now searches for an augmenting path, which makes the pairing a maximum matching.
+
+## Runs
+The figures in docs/testing.md are those of `2df35d8`. The runs before it were:
+
+| engine, commit | reference | seeds | queries | right (of which empty) | skipped | frame limit | wrong or failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| In process, `be9558a` | DuckDB | 300-314 | 12,000 | 11,999 (1,743) | 0 | 0 | 1 |
+| Cluster, `40b08cc` | DuckDB | 302-303 | 1,600 | 1,600 (239) | 0 | 0 | 0 |
+| In process, `8c4d2cf` | DuckDB | 17 each from 9000, 9100, 9200 and 9300 | 102,000 | 101,961 (15,237) | 32 | 7 | 0 |
+| In process, `d17473b` | DuckDB | 17 each from 7000, 7100, 7200 and 7300 | 102,000 | 101,958 (15,582) | 36 | 6 | 0 |
+| Cluster, `d17473b` | DuckDB | 7400-7403 | 4,000 | 4,000 (653) | 0 | 0 | 0 |
+| Cluster, `b228cf0`, 49 workers killed | DuckDB | 4000-4010 | 11,000 | 10,997 (1,591) | 2 | 1 | 0 |
+| In process, `b228cf0` | PostgreSQL 18 | 5004-5010 | 4,900 | 4,855 (796) | 45 | 0 | 0 |
+
+The failure at `be9558a` was a query refused for the size of its plan; it passes at `40b08cc`. Three right answers at `8c4d2cf` and four at `d17473b` were reported as `WRONG_ANSWER`. For six of them, DuckDB disagrees
+and PostgreSQL agrees. The seventh (seed 9205, query 274) was an error of the comparator at that commit: its 66,208 rows, sorted, equal DuckDB's to a
+relative 1e-14. In each of those two runs, one more answer equals DuckDB's only without its optimizer. Four planted bugs were each
+found within 3,000 queries.
+
+## Queries larger than memory
+`LargeQueryTest` has not been timed since.
+One run of `8c4d2cf` on 102,389,239 detections, with four workers of three cores on a 32-core AMD EPYC machine at a load average
+of about 80, and the files in memory:
+
+| query | seconds |
+| --- | --- |
+| GROUP BY with 102 million groups | 61 |
+| Sort of all rows, read as CSV | 64 |
+| Three catalog-wide percentiles | 2.5 |
+| MEDIAN by band | 2.6 |
+| Two COUNT(DISTINCT) of 102 million values | 20 |
+| Self-join of all rows | 16 |
+| RANK() over all rows | 18 |

@@ -75,6 +75,7 @@ Three changes concern long jobs and lookups:
 The sweep checksummed all replicas of a job every 30 minutes, after any holder's restart, and after a coordinator's start: 3 TB for one
 large result. It now compares sizes, and reads only files that lack a replica. Another thread checksums at 1 MiB/s for each worker, which is under
 1% of a 125 MiB/s disk and 27 TB a day on 300 workers. Damage that keeps a file's size can thus stay unnoticed for longer, but every read verifies.
+The fault test showed that this is too slow once a disk has begun to damage files ([fault-testing.md](fault-testing.md#the-third-audit)).
 
 A reserve of 5% of a disk's capacity would refuse all work on a laptop that is 96% full. A share of the free space would shrink with each
 restart of a full worker. The reserve is a share of the node's own files plus the free space, which has neither fault.
