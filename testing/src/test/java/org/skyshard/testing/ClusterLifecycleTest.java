@@ -131,6 +131,11 @@ class ClusterLifecycleTest {
                     .contains("port " + occupied.getLocalPort() + " is in use");
         }
         assertThat(ProcessCluster.runCommand(
+                                "cluster", "start", "--dir=" + directory, "--set=disk.reserved_bytes=plenty")
+                        .errorOutput())
+                .hasLineCount(1)
+                .contains("disk.reserved_bytes", "plenty");
+        assertThat(ProcessCluster.runCommand(
                                 "cluster",
                                 "start",
                                 "--dir=" + directory,
@@ -138,10 +143,10 @@ class ClusterLifecycleTest {
                                 "--metadata=1",
                                 "--coordinators=1",
                                 "--workers=1",
-                                "--set=disk.reserved_bytes=plenty")
+                                "--set=http.configuration=absent.yaml")
                         .errorOutput())
                 .hasLineCount(1)
-                .contains("failed to start", "disk.reserved_bytes", "plenty");
+                .contains("failed to start", "absent.yaml");
         await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listDownNodes()).hasSize(3));
     }
 }
