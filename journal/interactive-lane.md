@@ -20,6 +20,10 @@ queued everything on its virtual threads' carriers, timed out its own probes, an
 A new coordinator lags by up to 6 s under 500 queries per second while it compiles, so a burst may queue for 10 s; only a lasting
 overload shortens that to 1 s.
 
+The joins are solved ([figures](../docs/performance.md#costly-queries-and-overload)). Overload now gives only the right error, but the served
+rate falls to about a quarter of the peak. We did not profile it. By reading, arrivals and refusals share the carriers' queue with admitted queries, and
+each round of that queue admits only three of one user. Refusing before the request gets a virtual thread is the next thing to try.
+
 ## The tail on the production profile
 
 Twelve workers with 2 cores and limited disks; the `science` templates beside 500 interactive queries per second; single runs in this order.
