@@ -14,8 +14,12 @@ and the first data row for the header, and a space was no delimiter at all.
 | Find each candidate delimiter's typed columns; a header is text above them. | Chosen. A list of common names (`id`, `ra`, `name`) decides only where the structure does not. |
 
 The first version still misread a title above a commented header, `# id, ra` above values with spaces, and a header whose last
-name is empty. Some files stay ambiguous: a list of text without a header loses its first row to the header, and one column
+name is empty. Some files stay ambiguous: a list of plain words without a header loses its first row to the header, and one column
 whose name and values all have two words becomes two columns.
+
+Writing four small tables in 13 further formats of astropy, STILTS and pandas showed that markup loads as rows wherever no numeric column
+contradicts it. Rules and RDB's types are now skipped. The formats that are meant for display are refused by their signatures, since reading them
+would need a parser each.
 
 ## Numbers that are identifiers
 `007` and `9007199254740993` became DOUBLE beside `1.5`. Making such a column VARCHAR keeps the values, but sorts measurements as

@@ -48,9 +48,11 @@ final class CsvHeaderDetector {
     private final boolean hasPlainFirstRow;
 
     private final boolean hasCsvExtension;
+    private final boolean hasRdbExtension;
 
     private CsvHeaderDetector(TableFile file, String text, long lineOffset, Delimiter delimiter) {
         hasCsvExtension = file.name().matches("(?i).*\\.[ct]sv(\\.gz)?");
+        hasRdbExtension = file.name().matches("(?i).*\\.rdb(\\.gz)?");
         this.delimiter = delimiter;
         this.lineOffset = lineOffset;
         sample = new CsvSample(text, delimiter);
@@ -67,6 +69,7 @@ final class CsvHeaderDetector {
         if (text.indexOf(0) >= 0) {
             throw file.createError("the file holds NUL bytes, and is not Parquet, FITS or VOTable");
         }
+        UnsupportedTextFormats.checkSupported(file, text);
         Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES)).stream()
                 .map(delimiter -> new CsvHeaderDetector(file, text, lineOffset, delimiter).findCandidate(comments))
                 .filter(Objects::nonNull)
@@ -136,6 +139,8 @@ final class CsvHeaderDetector {
         if (hasRuleAt(index + 2) && rows.get(index + 1).fields().stream().noneMatch(TextValues::isNumber)) {
             units = HeaderRows.parseUnits(rows.get(index + 1));
             lastRow = rows.get(index + 2);
+        } else if (index + 1 < rows.size() && isDecoration(rows.get(index + 1))) {
+            lastRow = rows.get(index + 1);
         } else if (hasRuleAt(index + 1)
                 || index + 1 < rows.size() && HeaderRows.isUnitRow(rows.get(index + 1), sample)) {
             lastRow = rows.get(index + 1);
@@ -204,9 +209,16 @@ final class CsvHeaderDetector {
     }
 
     private boolean isData(CsvRow row) {
-        return sample.countValues(row) > sample.countLabels(row)
+        return (sample.countValues(row) > sample.countLabels(row) || sample.isDesignationRow(row))
                 && !HeaderRows.isCommonName(row.getField(0))
                 && !HeaderRows.isPandasRange(row);
+    }
+
+    /** Returns whether {@code row}, which follows the names, is RDB's row of types or underlines short names. */
+    private boolean isDecoration(CsvRow row) {
+        return HeaderRows.isRdbTypeRow(row)
+                        && (hasRdbExtension || delimiter == Delimiter.TAB && sample.countLabels(row) > 0)
+                || delimiter.isSpace() && HeaderRows.isShortRule(row);
     }
 
     private boolean hasRuleAt(int index) {

@@ -9,6 +9,7 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
 record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
@@ -50,10 +51,13 @@ record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
 
     private static final class Handler extends AbstractBaseCsvCallbackHandler<CsvRow> {
         private static final Splitter TAB_SPLITTER = Splitter.on('\t').omitEmptyStrings();
+        /** TOPCAT's ASCII format indents every row. Astropy and pandas neither indent nor escape. */
+        private static final Pattern TOPCAT_ESCAPE = Pattern.compile("\\\\(['\\\\])");
 
         private final Delimiter delimiter;
         private List<String> fields = new ArrayList<>();
         private BitSet quotedFields = new BitSet();
+        private boolean isIndented;
 
         Handler(Delimiter delimiter) {
             this.delimiter = delimiter;
@@ -63,6 +67,7 @@ record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         protected void handleBegin(long lineNumber) {
             fields = new ArrayList<>(fields.size());
             quotedFields = new BitSet();
+            isIndented = false;
         }
 
         @Override
@@ -70,9 +75,9 @@ record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
             String field = length == 0 ? "" : new String(buffer, offset, length);
             if (quoted) {
                 quotedFields.set(fields.size());
-                // TOPCAT's ASCII format escapes an apostrophe.
-                fields.add(delimiter == Delimiter.WHITESPACE ? field.replace("\\'", "'") : field);
+                fields.add(isIndented ? TOPCAT_ESCAPE.matcher(field).replaceAll("$1") : field);
             } else if (delimiter == Delimiter.WHITESPACE) {
+                isIndented |= index == 0 && length == 0;
                 TAB_SPLITTER.split(field).forEach(fields::add);
             } else if (delimiter != Delimiter.SPACES || length > 0) {
                 fields.add(field.strip());

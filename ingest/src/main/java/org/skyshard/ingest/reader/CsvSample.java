@@ -74,6 +74,24 @@ final class CsvSample {
         return countFields(row, FieldKind.TEXT);
     }
 
+    /** Returns whether, in a table of only text, a field such as NGC 224 differs from a later one only in its numbers. */
+    boolean isDesignationRow(CsvRow row) {
+        return typedColumns.isEmpty()
+                && IntStream.range(0, fieldCount).anyMatch(column -> {
+                    String template = maskNumbers(row.getField(column));
+                    return !row.quoted().get(column)
+                            && !template.equals(row.getField(column))
+                            && rows.stream()
+                                    .map(other -> other.getField(column))
+                                    .anyMatch(field -> !field.equals(row.getField(column))
+                                            && maskNumbers(field).equals(template));
+                });
+    }
+
+    private static String maskNumbers(String field) {
+        return field.replaceAll("[-+]?\\d+", "#");
+    }
+
     long countCommonLabels(CsvRow row) {
         return typedColumns.stream()
                 .mapToObj(row::getField)

@@ -50,6 +50,9 @@ final class FitsField {
 
     private final @Nullable Long storedNull;
 
+    /** The stored value that is NULL if astropy wrote the column, where that is unknown and differs from storedNull. */
+    private final @Nullable Long alternativeNull;
+
     FitsField(ColumnInfo column, int index, int rowOffset) throws IOException {
         this.rowOffset = rowOffset;
         String formText = column.getAuxDatumValue(BintableStarTable.TFORM_INFO, String.class);
@@ -68,7 +71,19 @@ final class FitsField {
         integerZero = "BIJK".indexOf(elementType) >= 0 && scale == 1 && zero == Math.rint(zero)
                 ? exactZero.toBigInteger()
                 : null;
-        storedNull = findStoredNull(column.getAuxDatumValue(BintableStarTable.TNULL_INFO, Long.class));
+        Long declaredNull = column.getAuxDatumValue(BintableStarTable.TNULL_INFO, Long.class);
+        long signBit = 1L << (Byte.SIZE * getElementBytes() - 1);
+        if (declaredNull != null && BigInteger.valueOf(signBit).abs().equals(integerZero)) {
+            // TNULL is a stored value, usually an extreme one. For an unsigned column astropy writes the physical
+            // value instead, which shows if it is astropy's default or cannot be a stored value.
+            boolean isPhysical = declaredNull > signBit - 1 || declaredNull == (ASTROPY_NULL & (2 * signBit - 1));
+            boolean isAmbiguous = !isPhysical && declaredNull >= 0 && declaredNull < signBit - 1;
+            storedNull = isPhysical ? declaredNull - signBit : declaredNull;
+            alternativeNull = isAmbiguous ? declaredNull - signBit : null;
+        } else {
+            storedNull = declaredNull;
+            alternativeNull = null;
+        }
         ColumnSchema described = StilFormat.describeColumn(column, index);
         schema = new ColumnSchema(
                 described.name(),
@@ -99,20 +114,6 @@ final class FitsField {
 
     private static BigDecimal parseZero(@Nullable Number zero) {
         return zero instanceof Double real ? new BigDecimal(real) : new BigDecimal(Objects.toString(zero, "0"));
-    }
-
-    /**
-     * TNULL is a stored value. For an unsigned column astropy writes the physical value instead, which shows if it is
-     * astropy's default or cannot be a stored value.
-     */
-    private @Nullable Long findStoredNull(@Nullable Long declared) {
-        int bitCount = Byte.SIZE * getElementBytes();
-        if (declared == null || !BigInteger.ONE.shiftLeft(bitCount - 1).equals(integerZero)) {
-            return declared;
-        }
-        long signBit = 1L << (bitCount - 1);
-        boolean isPhysical = declared > signBit - 1 || declared == (ASTROPY_NULL & (2 * signBit - 1));
-        return isPhysical ? declared - signBit : declared;
     }
 
     private DataType findType(DataType describedType) {
@@ -210,7 +211,13 @@ final class FitsField {
     }
 
     private @Nullable Object convertInteger(long stored) {
-        if (storedNull != null && stored == storedNull) {
+        boolean isNull = storedNull != null && stored == storedNull;
+        if (alternativeNull != null && (isNull || stored == alternativeNull)) {
+            throw new IllegalArgumentException("unsigned column " + schema.name() + " has TNULL = " + storedNull
+                    + ", which marks different values in the FITS standard and in astropy; save the column with a"
+                    + " signed type, or with its largest value as the fill value");
+        }
+        if (isNull) {
             return null;
         }
         if (integerZero == null) {

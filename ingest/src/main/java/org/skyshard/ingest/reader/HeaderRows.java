@@ -1,12 +1,13 @@
 package org.skyshard.ingest.reader;
 
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Recognizes the kinds of rows that precede the data of a text file. */
 final class HeaderRows {
-    private static final Pattern RULE = Pattern.compile("[-=]*");
+    private static final Pattern RULE = Pattern.compile("[-=]*|:?-+:?");
     private static final int MINIMUM_RULE_LENGTH = 3;
     private static final Pattern UNIT =
             Pattern.compile("[\\[(](\\p{L}.*|-+)[\\])]|deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s");
@@ -35,6 +36,15 @@ final class HeaderRows {
     static boolean isRule(CsvRow row) {
         return row.fields().stream().allMatch(RULE.asMatchPredicate())
                 && row.fields().stream().anyMatch(field -> field.length() >= MINIMUM_RULE_LENGTH);
+    }
+
+    /** Returns whether the row has only hyphens, in fields of different lengths, which no spelling of NULL gives. */
+    static boolean isShortRule(CsvRow row) {
+        return Set.copyOf(row.fields()).equals(Set.of("-", "--"));
+    }
+
+    static boolean isRdbTypeRow(CsvRow row) {
+        return row.fields().stream().allMatch(field -> field.matches("\\d*[NS]"));
     }
 
     /** A row of units has no number, and a known unit in a typed column; or only a hyphen for each unit. */

@@ -105,6 +105,15 @@ class CsvFormatTest {
             `#  1 NUMBER Running number~#  2 FLUX Flux [count]~#  4 X~1 2.5 3.5 4` => [NUMBER, FLUX, FLUX_1, X] [[1, 2.5, 3.5, 4]]
             Targets of run 2~name  ra~"NGC 224"  10.5~M33  "" => [name, ra] [[NGC 224, 10.5], [M33, null]]
             name~Alpha Cen~NGC 224~NGC 598 => [name] [[Alpha Cen], [NGC 224], [NGC 598]]
+            `# name ra~  "a\\\\b" 1.5~  "it\\'s" 2.5` => [name, ra] [[a\\b, 1.5], [it's, 2.5]]
+            `# name ra~"a \\\\b" 1.5~"it \\'s" 2.5` => [name, ra] [[a \\\\b, 1.5], [it \\'s, 2.5]]
+            id n~-- -~ 1 4 => [id, n] [[1, 4]]
+            id n~-- --~1 4 => [id, n] [[null, null], [1, 4]]
+            id|n~:---|---:~1|4 => [id, n] [[1, 4]]
+            name\tn~S\t10N~M31\t4 => [name, n] [[M31, 4]]
+            a\tb~N\tS~Y\tN => [a, b] [[N, S], [Y, N]]
+            2MASS~J0042+4116~J0133-3039 => [2MASS] [[J0042+4116], [J0133-3039]]
+            id,note~1,\\begin{x} & y => [id, note] [[1, \\begin{x} & y]]
             Object Name~NGC 224~NGC 598 => [Object Name] [[NGC 224], [NGC 598]]
             a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
             a,b~"007","9007199254740993"~1.5,1.5 => [a, b] [[007, 9007199254740993], [1.5, 1.5]]
@@ -216,6 +225,14 @@ class CsvFormatTest {
                 "a,b,~x,faint,z~y,1,w | t: line 2 has 3 fields, but the header at line 1 has 2",
                 "`    ra~0  10.50~1  20.25` | t: line 2 holds values, but must be a header",
                 "Title~# id ra~1 10.5~2 3.5 | t: line 3 holds values, but must be a header",
+                "NGC 224~M 33~NGC 5128 | t: line 1 holds values, but must be a header",
+                "J0042+4116,galaxy~J0133-3039,star | t: line 1 holds values, but must be a header",
+                "% targets~\\begin{tabular}{c}~name \\\\~M31 \\\\ | t: the file is a LaTeX table",
+                "name & kind \\\\~M31 & galaxy \\\\ | t: the file is a LaTeX table",
+                "[{\"id\":1},{\"id\":2}] | t: the file is JSON",
+                "====~name~====~Vega~==== | t: the file is a reStructuredText table",
+                "`+------+~| name |~+------+~| Vega |~+------+` | t: the file is a table with drawn borders",
+                "title~name~----~Vega~[EOD] | t: the file is a Starlink TST table",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

@@ -44,6 +44,7 @@ class FitsFormatTest {
             TFORM1='I' TZERO1=32768 TNULL1=32767 | 7fff | "" | INTEGER | null
             TFORM1='I' TZERO1=32768 TNULL1=65535 | 7fff | "" | INTEGER | null
             TFORM1='J' TZERO1=2147483648 TNULL1=999999 | 800f423f | "" | BIGINT | null
+            TFORM1='I' TZERO1=32768 TNULL1=0 | 8005 | "" | INTEGER | 5
             TFORM1='3L' | 544600 | "" | VARCHAR | [true, false, null]
             TFORM1='3X' | a0 | "" | VARCHAR | [true, false, true]
             TFORM1='4A' | c3a92000 | "" | VARCHAR | é
@@ -67,6 +68,14 @@ class FitsFormatTest {
             assertThat(String.valueOf(table.batches().getFirst().getColumn(0).getObject(0)))
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0000", "8000"})
+    void rejectsAValueThatIsNullInOnlyOneConvention(String row) {
+        byte[] file =
+                createFile("TFORM1='I' TZERO1=32768 TNULL1=0", 1, HexFormat.of().parseHex(row), new byte[0]);
+        assertThatThrownBy(() -> readTable(file)).hasMessageContaining("unsigned column x has TNULL = 0");
     }
 
     @Test
