@@ -195,9 +195,13 @@ Every run has `--set scan.reads_per_second=150`. "Wide" is `--load-files --templ
 | `2df35d8` | 9602 | 540 | 33 | disks with `OVERLAP` three times and a final `DRAIN`, duplicates, `--templates STANDARD,NONDETERMINISTIC` | 0.58 s | 1 repair |
 | `2df35d8` | 9603 | 540 | 54 | wide | 1.02 s | 0 |
 
-**Still open.** In seed 9602, bits were flipped on a worker that had returned empty some 10 s before, and so held only a few results. One stayed damaged,
-evidently because nothing accelerated the scrub. The rate is stated for each worker, but one pass serves all workers. A separate
-pass for each holder would verify a nearly empty worker within seconds, at the same rate. That has not been built.
+**A lone damaged file.** In seed 9602, bits were flipped on a worker that had returned empty some 10 s before, and so held only a few results. One stayed damaged,
+evidently because nothing accelerated the scrub. The rate is stated for each worker, but one pass served all workers. Each holder now has its own
+pass, which verifies a nearly empty worker within seconds at the same rate (`ResultReplicaTest.scrubsEachHolderIndependently`). It costs one metadata read
+for each job and holder, at most 8 per second for each worker.
+
+A second reading of the acceleration found three weaknesses, which the same change removes. One disk's damage multiplied the scrub's reads on all workers.
+A file that was repaired and damaged again accelerated nothing. Damage that the second pass found did not start a third.
 
 ## Limits
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with

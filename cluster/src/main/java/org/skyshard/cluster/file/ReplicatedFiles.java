@@ -37,8 +37,11 @@ public interface ReplicatedFiles {
     /** Returns false if {@link #repairFile} could only replace a replica of the right size. Reads no contents. */
     boolean needsRepair(FileReference reference, int replicaCount);
 
-    /** Checksums the live replicas at the lowest disk priority, and reports damage to the listeners. */
-    void scrubFile(FileReference reference);
+    /**
+     * Checksums one replica at the lowest disk priority and returns whether it is intact. Reports damage to the listeners,
+     * and fails with UNAVAILABLE if {@code holderId} is down.
+     */
+    boolean scrubReplica(FileInfo file, String holderId);
 
     /**
      * Restores {@code replicaCount} intact replicas on live workers. Returns an equal reference if nothing changed;

@@ -122,19 +122,19 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     }
 
     @Override
-    public void scrubFile(FileReference reference) {
-        var _ = selectSuccessful(
-                findLiveNodes(reference.holderIds()),
-                holder -> {
-                    if (!remoteFiles.verifyFile(holder, reference.file(), true, IoClass.SCRUB)) {
-                        reportDamage(reference);
-                    }
-                },
-                new ConcurrentHashMap<>());
+    public boolean scrubReplica(FileInfo file, String holderId) {
+        NodeInfo holder = membership
+                .findNode(holderId)
+                .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "worker " + holderId + " is down"));
+        boolean isIntact = remoteFiles.verifyFile(holder, file, true, IoClass.SCRUB);
+        if (!isIntact) {
+            reportDamage(file);
+        }
+        return isIntact;
     }
 
-    private void reportDamage(FileReference reference) {
-        damageListeners.forEach(listener -> listener.accept(reference.file().name()));
+    private void reportDamage(FileInfo file) {
+        damageListeners.forEach(listener -> listener.accept(file.name()));
     }
 
     @Override
@@ -232,7 +232,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                         .build(),
                 holders,
                 remoteFiles,
-                () -> reportDamage(reference));
+                () -> reportDamage(reference.file()));
     }
 
     private List<NodeInfo> findLiveNodes(Collection<String> nodeIds) {

@@ -96,7 +96,7 @@ public final class NodeSettings {
             ofDurations("0s"),
             COORDINATOR,
             "30m",
-            "The pause between passes that checksum all stored results, at the lowest disk priority.");
+            "The interval of the passes that checksum each worker's stored results, at the lowest disk priority.");
     public static final Setting<Long> LOAD_SEGMENT_BYTES = defineSetting(
             "load.segment_bytes",
             ofSizes(1),

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,6 +51,8 @@ public final class JobManager implements JobService, AutoCloseable {
     /** An owner's directory in the metadata store must stay listable. */
     private static final int MAXIMUM_ACTIVE_JOB_COUNT = 10_000;
 
+    private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
+
     private final JobContext context;
     private final JobStore store;
     private final JobFiles files;
@@ -57,6 +60,7 @@ public final class JobManager implements JobService, AutoCloseable {
     private final JobSupervisor supervisor;
     private final JobSweeper sweeper;
     private final BackgroundTask sweeping;
+    private final ResultScrubber scrubber;
     private final BackgroundTask scrubbing;
     private final JobAttachments attachments;
     private final JobViews views;
@@ -98,11 +102,12 @@ public final class JobManager implements JobService, AutoCloseable {
         Duration sweepInterval = settings.getValue(NodeSettings.JOB_SWEEP_INTERVAL);
         Duration verificationInterval = settings.getValue(NodeSettings.JOB_VERIFICATION_INTERVAL);
         this.sweeper = new JobSweeper(context);
-        ResultScrubber scrubber = new ResultScrubber(
+        this.scrubber = new ResultScrubber(
                 context,
-                sweeper::listJobsWithFiles,
+                sweeper::listJobsOfHolder,
                 Math.max(1, settings.getValue(NodeSettings.JOB_SCRUB_BYTES_PER_SECOND)));
-        this.scrubbing = new BackgroundTask("result scrub", verificationInterval, scrubber::scrubJobs);
+        this.scrubbing = new BackgroundTask(
+                "result scrub", Comparators.max(verificationInterval, MINIMUM_SCRUB_INTERVAL), scrubber::startPasses);
         this.sweeping = new BackgroundTask("job sweep", sweepInterval, sweeper::sweepJobs);
     }
 
@@ -345,6 +350,7 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public void close() {
         scrubbing.close();
+        scrubber.close();
         sweeping.close();
         watches.forEach(Subscription::close);
         supervisor.close();

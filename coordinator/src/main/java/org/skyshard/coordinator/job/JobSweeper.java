@@ -68,9 +68,9 @@ final class JobSweeper {
         this.index = new MaintenanceIndex(context.files().getReplicaCount());
     }
 
-    /** Returns this coordinator's share. Thread-safe. */
-    List<String> listJobsWithFiles() {
-        return index.listJobsWithFiles();
+    /** Returns the jobs of this coordinator's share that have a file on {@code holderId}. Thread-safe. */
+    List<String> listJobsOfHolder(String holderId) {
+        return index.listJobsOfHolder(holderId);
     }
 
     /** Call this before the first sweep. */

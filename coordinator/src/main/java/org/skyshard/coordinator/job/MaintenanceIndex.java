@@ -67,10 +67,10 @@ final class MaintenanceIndex {
         this.replicaCount = replicaCount;
     }
 
-    /** Returns the jobs that have files. Unlike the other methods, it may be called by any thread. */
-    List<String> listJobsWithFiles() {
+    /** Returns the jobs that have a file on {@code holderId}. Unlike the other methods, it may be called by any thread. */
+    List<String> listJobsOfHolder(String holderId) {
         return entries.values().stream()
-                .filter(entry -> !entry.holderIds.isEmpty())
+                .filter(entry -> entry.holderIds.contains(holderId))
                 .map(entry -> entry.id)
                 .toList();
     }

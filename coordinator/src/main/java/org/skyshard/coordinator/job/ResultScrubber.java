@@ -7,114 +7,165 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.Subscription;
-import org.skyshard.cluster.file.FileReference;
-import org.skyshard.cluster.membership.Membership;
-import org.skyshard.cluster.proto.FileReferenceMessage;
-import org.skyshard.common.ErrorCode;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checksums the stored files of this coordinator's share of the jobs, at the lowest disk priority and at a limited mean
- * rate. The {@link JobRepairer} is notified of damaged replicas. For one thread.
+ * Checksums the stored files of this coordinator's share of the jobs, at the lowest disk priority. Each holder has its own
+ * pass and rate limit, so the time to find damage depends only on what that holder stores. The {@link JobRepairer} is
+ * notified of damaged replicas. Thread-safe.
  */
-final class ResultScrubber {
+final class ResultScrubber implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ResultScrubber.class);
 
-    /** A smaller file counts as this size, which limits the disk operations too. */
+    /** A smaller file counts as this size, which limits the disk operations and metadata reads too. */
     private static final long MINIMUM_FILE_BYTES = 128 << 10;
 
     /** A disk that has damaged one file has often damaged others, so they are verified at this multiple of the rate. */
     private static final int ACCELERATION_FACTOR = 16;
 
-    private static final int MAXIMUM_REPORTED_NAME_COUNT = 10_000;
+    private static final int MAXIMUM_DAMAGED_REPLICA_COUNT = 10_000;
+
+    /** The file list of a result of one terabyte takes 3 MB, and every holder's pass reads it. */
+    private static final int CONCURRENT_LISTING_COUNT = 4;
+
+    private record Replica(String holderId, String fileName) {}
 
     private final JobContext context;
-    private final Supplier<List<String>> jobIds;
+    private final Function<String, List<String>> jobIdsByHolder;
     private final long workerBytesPerSecond;
-    private final AtomicBoolean hasNewDamage = new AtomicBoolean();
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore listingPermits = new Semaphore(CONCURRENT_LISTING_COUNT, true);
+    private final Set<String> activeHolderIds = ConcurrentHashMap.newKeySet();
 
-    /** A file that cannot be repaired must not accelerate every pass. */
-    private final Set<String> reportedNames = Collections.newSetFromMap(Caffeine.newBuilder()
+    /** A replica that cannot be repaired must not accelerate every pass. */
+    private final Set<Replica> damagedReplicas = Collections.newSetFromMap(Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumSize(MAXIMUM_REPORTED_NAME_COUNT)
-            .<String, Boolean>build()
+            .maximumSize(MAXIMUM_DAMAGED_REPLICA_COUNT)
+            .<Replica, Boolean>build()
             .asMap());
 
-    private boolean accelerated;
-
-    ResultScrubber(JobContext context, Supplier<List<String>> jobIds, long workerBytesPerSecond) {
+    ResultScrubber(JobContext context, Function<String, List<String>> jobIdsByHolder, long workerBytesPerSecond) {
         this.context = context;
-        this.jobIds = jobIds;
+        this.jobIdsByHolder = jobIdsByHolder;
         this.workerBytesPerSecond = workerBytesPerSecond;
     }
 
-    /** Makes one pass. After new damage it makes a second, since the damage may include files that it had verified. */
-    void scrubJobs() {
-        try (Subscription _ = context.files().getReplicatedFiles().addDamageListener(this::recordDamage)) {
-            runPass();
-            if (hasNewDamage.get()) {
-                runPass();
+    /** Starts a pass for each live worker that has none running. */
+    void startPasses() {
+        for (NodeInfo worker : context.runtime().getMembership().getWorkers()) {
+            if (activeHolderIds.add(worker.id())) {
+                threads.execute(() -> scrubHolder(worker.id()));
             }
         }
     }
 
-    private void recordDamage(String fileName) {
-        if (reportedNames.add(fileName)) {
-            hasNewDamage.set(true);
+    /** A pass that finds new damage is repeated, since the damage may include files that it had verified. */
+    private void scrubHolder(String holderId) {
+        try {
+            boolean hasNewDamage = false;
+            do {
+                hasNewDamage = new Pass(holderId, hasNewDamage).scrubJobs();
+            } while (hasNewDamage);
+        } finally {
+            activeHolderIds.remove(holderId);
         }
     }
 
-    /** The order is random, so that restarts do not keep any job from being verified. */
-    private void runPass() {
-        accelerated = hasNewDamage.getAndSet(false);
-        List<String> ids = new ArrayList<>(jobIds.get());
-        Collections.shuffle(ids);
-        for (String id : ids) {
-            try {
-                scrubJob(id);
-            } catch (SkyshardException e) {
-                if (e.getCode() == ErrorCode.CANCELLED) {
-                    throw e;
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private final class Pass {
+        private final String holderId;
+        private final boolean followsDamage;
+        private boolean hasNewDamage;
+
+        Pass(String holderId, boolean followsDamage) {
+            this.holderId = holderId;
+            this.followsDamage = followsDamage;
+        }
+
+        /** Returns whether it found new damage. The order is random, so that restarts exclude no job. */
+        boolean scrubJobs() {
+            List<String> ids = new ArrayList<>(jobIdsByHolder.apply(holderId));
+            Collections.shuffle(ids);
+            for (String id : ids) {
+                if (Thread.currentThread().isInterrupted()
+                        || context.runtime().getMembership().findNode(holderId).isEmpty()) {
+                    return false;
                 }
-                LOG.debug("cannot scrub job {}: {}", id, e.getMessage());
+                try {
+                    scrubJob(id);
+                } catch (SkyshardException e) {
+                    LOG.debug("cannot scrub job {} on {}: {}", id, holderId, e.getMessage());
+                }
+            }
+            return hasNewDamage;
+        }
+
+        private void scrubJob(String id) {
+            for (FileInfo file : listHeldFiles(id)) {
+                Replica replica = new Replica(holderId, file.name());
+                if (verifyReplica(file)) {
+                    damagedReplicas.remove(replica);
+                } else if (findLiveRecord(id).isPresent()) {
+                    hasNewDamage |= damagedReplicas.add(replica);
+                } else {
+                    return;
+                }
             }
         }
-    }
 
-    private void scrubJob(String id) {
-        for (FileReferenceMessage file :
-                findLiveRecord(id).map(context.files()::listFiles).orElse(List.of())) {
-            if (findLiveRecord(id).isEmpty()) {
-                return;
+        private List<FileInfo> listHeldFiles(String id) {
+            listingPermits.acquireUninterruptibly();
+            try {
+                return findLiveRecord(id).stream()
+                        .flatMap(record -> context.files().listFiles(record).stream())
+                        .filter(file -> file.getHolderIdsList().contains(holderId))
+                        .map(FileInfo::fromMessage)
+                        .toList();
+            } finally {
+                listingPermits.release();
             }
+        }
+
+        private Optional<JobRecord> findLiveRecord(String id) {
+            return context.store().findRecord(id).filter(record -> !record.getDeleted());
+        }
+
+        private boolean verifyReplica(FileInfo file) {
             long startNanos = System.nanoTime();
-            context.files().getReplicatedFiles().scrubFile(FileReference.fromMessage(file));
-            context.runtime()
-                    .getCounters()
-                    .getCounter("scrubbed_result_bytes")
-                    .add(file.getSizeBytes() * file.getHolderIdsCount());
-            Concurrency.sleepFor(computeMinimumDuration(file).minusNanos(System.nanoTime() - startNanos));
+            try {
+                boolean isIntact = context.files().getReplicatedFiles().scrubReplica(file, holderId);
+                context.runtime()
+                        .getCounters()
+                        .getCounter("scrubbed_result_bytes")
+                        .add(file.sizeBytes());
+                return isIntact;
+            } finally {
+                Concurrency.sleepFor(computeMinimumDuration(file).minusNanos(System.nanoTime() - startNanos));
+            }
         }
-    }
 
-    private Optional<JobRecord> findLiveRecord(String id) {
-        return context.store().findRecord(id).filter(record -> !record.getDeleted());
-    }
-
-    private Duration computeMinimumDuration(FileReferenceMessage file) {
-        Membership membership = context.runtime().getMembership();
-        double bytesPerSecond = (double) workerBytesPerSecond
-                * (accelerated || hasNewDamage.get() ? ACCELERATION_FACTOR : 1)
-                * Math.max(1, membership.getWorkers().size())
-                / Math.max(1, membership.getCoordinators().size());
-        long byteCount = Math.max(MINIMUM_FILE_BYTES, file.getSizeBytes()) * file.getHolderIdsCount();
-        return Duration.ofNanos((long) (1e9 * byteCount / bytesPerSecond));
+        private Duration computeMinimumDuration(FileInfo file) {
+            double bytesPerSecond = (double) workerBytesPerSecond
+                    * (followsDamage || hasNewDamage ? ACCELERATION_FACTOR : 1)
+                    / Math.max(
+                            1,
+                            context.runtime().getMembership().getCoordinators().size());
+            return Duration.ofNanos((long) (1e9 * Math.max(MINIMUM_FILE_BYTES, file.sizeBytes()) / bytesPerSecond));
+        }
     }
 }

@@ -50,7 +50,8 @@ class MaintenanceIndexTest {
             putJob("job", 100 + sweep, "a", "b");
             assertThat(verifyJobs()).isEmpty();
         }
-        assertThat(index.listJobsWithFiles()).containsExactly("job");
+        assertThat(index.listJobsOfHolder("a")).containsExactly("job");
+        assertThat(index.listJobsOfHolder("other")).isEmpty();
         putJob("job", 100, "a", "c");
         assertThat(verifyJobs()).containsExactly("job");
     }

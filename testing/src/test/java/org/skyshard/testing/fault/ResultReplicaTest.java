@@ -58,8 +58,7 @@ class ResultReplicaTest {
                     cluster.killNodes("coordinator-0");
                     cluster.restartNodes("coordinator-0");
                 }
-                jobIds.add(client.submitJob(new TapQuery("SELECT table_name FROM TAP_SCHEMA.tables", "csv")));
-                client.waitForJob(jobIds.getLast()).checkCompleted();
+                jobIds.add(completeJob(client));
             }
             cluster.restartNodes("worker-2");
             await().atMost(TIMEOUT)
@@ -79,8 +78,7 @@ class ResultReplicaTest {
                 TapClient client = new TapClient(cluster.getUrl(0))) {
             List<Path> files = new ArrayList<>();
             for (int index = 0; index < 30; index++) {
-                String jobId = client.submitJob(new TapQuery("SELECT table_name FROM TAP_SCHEMA.tables", "csv"));
-                client.waitForJob(jobId).checkCompleted();
+                String jobId = completeJob(client);
                 files.addAll(NodeDisks.listFiles(
                         getJobDirectory(cluster, "worker-0", jobId).resolve("result-1")));
             }
@@ -95,6 +93,49 @@ class ResultReplicaTest {
                     .untilAsserted(() -> assertThat(files)
                             .allSatisfy(file -> assertThat(file).hasBinaryContent(contents)));
         }
+    }
+
+    /** At the configured rate, a pass over the 200 results of the other workers takes 13 times {@link #TIMEOUT}. */
+    @Test
+    void scrubsEachHolderIndependently(@TempDir Path directory) throws IOException {
+        Map<String, String> settings = Map.of(
+                "job.sweep_interval",
+                "1s",
+                "job.verification_interval",
+                "1s",
+                "job.scrub_bytes_per_second",
+                "32k",
+                "job.replication",
+                "2");
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 1, 1, 3, settings);
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            cluster.stopNodes("worker-2");
+            for (int index = 0; index < 200; index++) {
+                var _ = completeJob(client);
+            }
+            cluster.restartNodes("worker-2");
+            Path file = await().atMost(TIMEOUT)
+                    .until(
+                            () -> NodeDisks.listFiles(getJobDirectory(cluster, "worker-2", completeJob(client))
+                                    .resolve("result-1")),
+                            files -> !files.isEmpty())
+                    .getFirst();
+            String jobId = file.getParent().getParent().getFileName().toString();
+            Path name = file.getParent().getParent().relativize(file);
+            byte[] contents = Files.readAllBytes(file);
+            byte[] damagedContents = contents.clone();
+            damagedContents[contents.length / 2] ^= 1;
+            Files.write(file, damagedContents, StandardOpenOption.WRITE);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(listHolders(cluster, jobId, name, contents))
+                            .hasSize(2));
+        }
+    }
+
+    private static String completeJob(TapClient client) {
+        String jobId = client.submitJob(new TapQuery("SELECT table_name FROM TAP_SCHEMA.tables", "csv"));
+        client.waitForJob(jobId).checkCompleted();
+        return jobId;
     }
 
     @Test
