@@ -41,6 +41,12 @@
       <artifactId>jul-to-slf4j</artifactId>
       <version>2.0.20</version>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -8,7 +8,7 @@ import org.skyshard.ingest.reader.FileLayout;
 import org.skyshard.ingest.reader.FileSplit;
 import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.release.IdKeys;
 
 /** A hash of the exact values of a result that does not depend on the order of its rows. */
 final class ResultDigest {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.cluster.ClusterLayout;
 import org.skyshard.cli.cluster.LocalCluster;
 import org.skyshard.cli.release.ReleaseClient;
-import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.node.Ports;
 import org.skyshard.cluster.release.ReleaseState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

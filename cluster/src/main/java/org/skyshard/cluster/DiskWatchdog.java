@@ -2,6 +2,8 @@ package org.skyshard.cluster;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -8,8 +8,10 @@ import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.ReleaseCatalog;
-import org.skyshard.cluster.release.WorkerReleases;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.RpcChannels;
 
 /**

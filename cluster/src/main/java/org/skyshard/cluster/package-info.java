@@ -1,2 +1,2 @@
-/** RPC, metadata, leases, placement and repair. */
+/** Assembles a node's cluster services: RPC, metadata, membership, files and releases. */
 package org.skyshard.cluster;

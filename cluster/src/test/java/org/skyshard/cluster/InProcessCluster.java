@@ -11,11 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 
 /** One metadata member and any number of node runtimes in the test's JVM, with real sockets and files. */

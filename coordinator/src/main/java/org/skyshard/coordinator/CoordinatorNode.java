@@ -2,8 +2,8 @@ package org.skyshard.coordinator;
 
 import java.time.Duration;
 import java.util.List;
-import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.api.JobService;

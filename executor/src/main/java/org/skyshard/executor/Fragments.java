@@ -1,5 +1,8 @@
 package org.skyshard.executor;
 
+import org.skyshard.executor.api.Fragment;
+import org.skyshard.executor.api.FragmentContext;
+import org.skyshard.executor.api.SharedScan;
 import org.skyshard.executor.fragment.CompiledFragment;
 import org.skyshard.executor.scan.SharedScanExecutor;
 import org.skyshard.plan.Stage;

@@ -1,2 +1,2 @@
-/** Vectorized expressions, aggregates and operators. */
+/** Entry points of the executor, which runs vectorized expressions, aggregates and operators. */
 package org.skyshard.executor;

@@ -10,6 +10,7 @@ import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.planner.api.PlanningContext;
 
 /** Plans typical queries on an imaginary release until the JIT compiler has seen the planner's common paths. */
 final class WarmUpWorkload implements PlanningContext {

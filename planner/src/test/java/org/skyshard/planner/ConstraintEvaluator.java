@@ -10,7 +10,7 @@ import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.plan.BlockSample;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;

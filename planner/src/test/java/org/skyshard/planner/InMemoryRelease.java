@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.MemoryTableData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
@@ -25,7 +26,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.MemoryTableData;
+import org.skyshard.planner.api.PlanningContext;
 
 /** A release held as Java rows, divided into chunks as storage would, with overlaps and orphans. Thread-safe. */
 public final class InMemoryRelease {

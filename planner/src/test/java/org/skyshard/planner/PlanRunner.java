@@ -19,13 +19,13 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.executor.FragmentContext;
-import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
-import org.skyshard.executor.MemoryBudget;
-import org.skyshard.executor.OutputSink;
-import org.skyshard.executor.SharedScan;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
+import org.skyshard.executor.api.FragmentContext;
+import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.executor.api.OutputSink;
+import org.skyshard.executor.api.SharedScan;
 import org.skyshard.executor.output.RoutedRowSource;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
@@ -33,6 +33,7 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
+import org.skyshard.planner.api.PlannerOptions;
 
 /**
  * Executes one plan in the calling thread with the real executor. A seed decides the chunk order, the slices, the
@@ -99,7 +100,7 @@ public final class PlanRunner implements FragmentContext {
     }
 
     private void executeTask(Stage stage, OutputSink sink) {
-        try (org.skyshard.executor.Fragment fragment = Fragments.compile(stage, this)) {
+        try (org.skyshard.executor.api.Fragment fragment = Fragments.compile(stage, this)) {
             fragment.prepare();
             if (stage.getKind() == Stage.Kind.CHUNKS) {
                 executeChunks(

@@ -16,6 +16,8 @@ import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.PlanningContext;
 
 /** Checks the distribution of typical queries on a catalog of production size, which has no rows here. */
 class PlanShapeTest implements PlanningContext {

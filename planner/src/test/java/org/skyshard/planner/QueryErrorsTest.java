@@ -12,6 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.PlannerOptions;
 
 class QueryErrorsTest {
     private static PlannedQuery plan(String sql) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.api.PlannerOptions;
 
 class RandomFunctionTest {
     private static final String BANDS = "(SELECT band FROM detection)";

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.api.PlannerOptions;
 
 /**
  * Compares each query in the resource files with DuckDB, under centralized and distributed plans. A line holds one

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.chunk.RowSample;
+import org.skyshard.planner.api.PlannerOptions;
 
 class TableSampleTest {
     private static final String SAMPLE = " TABLESAMPLE SYSTEM (30) REPEATABLE (7)";

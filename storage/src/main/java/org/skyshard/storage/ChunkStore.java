@@ -14,9 +14,23 @@ import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.storage.file.FileCache;
+import org.skyshard.storage.file.FileSource;
+import org.skyshard.storage.file.LookupSource;
+import org.skyshard.storage.file.OpenFile;
+import org.skyshard.storage.file.ReadAdvisor;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.IdIndex;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.ReplicatedTable;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.StoredFile;
+import org.skyshard.storage.scan.ScanStore;
 
 /**
- * Reads the release files under one worker's file store. Any read may throw {@link CorruptFileException}; once the file is
+ * Reads the release files under one worker's file store. Any read may throw {@code CorruptFileException}; once the file is
  * replaced, new visits read the replacement. Thread-safe.
  */
 public final class ChunkStore implements AutoCloseable {
@@ -48,7 +62,7 @@ public final class ChunkStore implements AutoCloseable {
         return new ChunkVisit(manifest, chunkId, lookupBytes, this::openLookupSource);
     }
 
-    /** Returns true if recent lookups waited for the disk, so that {@link LookupPlanner#adviseSlices} is worth its cost. */
+    /** Returns true if recent lookups waited for the disk, so that {@code LookupPlanner.adviseSlices} is worth its cost. */
     public boolean isDiskBound() {
         return advisor.isActive();
     }
@@ -63,7 +77,7 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     /**
-     * Returns the locations of the IDs with these {@link IdKeys} keys, in no particular order. An unknown ID has none. This
+     * Returns the locations of the IDs with these {@code IdKeys} keys, in no particular order. An unknown ID has none. This
      * worker must hold each key's {@link ReleaseManifest#getIndexUnit}.
      */
     public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {

@@ -31,7 +31,21 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.SampleRelease.Row;
-import org.skyshard.storage.StorageOptions.ScanMode;
+import org.skyshard.storage.file.CorruptFileException;
+import org.skyshard.storage.file.FileCache;
+import org.skyshard.storage.file.OpenFile;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.file.StorageOptions.ScanMode;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.StoredFile;
+import org.skyshard.storage.scan.ChunkScan;
+import org.skyshard.storage.scan.ScanSizes;
+import org.skyshard.storage.scan.ScanStoreTest;
+import org.skyshard.storage.scan.ScanThrottle;
 
 class ChunkStoreTest {
     private static final int DENSE_CHUNK = (int) Healpix.getIndex(SampleRelease.ORDER, 200, 33);

@@ -23,6 +23,11 @@ import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.storage.SampleRelease.Row;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.pruning.ChunkPruner;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.pruning.SlicePlanner;
+import org.skyshard.storage.release.ChunkVisit;
 
 class PruningTest {
     private static final double INFINITY = Double.POSITIVE_INFINITY;

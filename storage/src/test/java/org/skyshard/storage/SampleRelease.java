@@ -15,9 +15,17 @@ import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.ManifestBuilder;
+import org.skyshard.storage.release.ReleaseFiles;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
 
 /** A small release with clusters at the poles and at ra = 0, displaced children, orphans and empty chunks. */
-final class SampleRelease {
+public final class SampleRelease {
     static final int ORDER = 2;
     static final int SHARD_COUNT = 3;
     static final SkyPosition[] CLUSTERS = {
@@ -37,14 +45,14 @@ final class SampleRelease {
 
     final List<Row> parents = new ArrayList<>();
     final List<Row> children = new ArrayList<>();
-    final ReleaseManifest manifest;
+    public final ReleaseManifest manifest;
 
     private final Random random = new Random(7);
     private final DataType idType;
     private final List<DataType> types;
     private int nextId;
 
-    SampleRelease(Path root, DataType idType) {
+    public SampleRelease(Path root, DataType idType) {
         this.idType = idType;
         types = List.of(idType, DataType.DOUBLE, DataType.DOUBLE, DataType.INTEGER);
         List<TableSchema> tables = List.of(

@@ -24,8 +24,18 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.storage.StorageOptions.ScanMode;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.file.StorageOptions.ScanMode;
 import org.skyshard.storage.parquet.ParquetWriter;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.ManifestBuilder;
+import org.skyshard.storage.release.ReleaseFiles;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.scan.ChunkScan;
+import org.skyshard.storage.scan.ScanSizes;
+import org.skyshard.storage.scan.ScanStoreTest;
 
 /** Prints one thread's CPU time for writing, scanning and lookups. The argument is a directory for 1.1 GB of files. */
 final class StorageBenchmark {

@@ -20,6 +20,13 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.LookupPlanner;
+import org.skyshard.storage.release.ManifestBuilder;
+import org.skyshard.storage.release.ReleaseFiles;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Lookups in a chunk of 1,000 columns, whose row group exceeds the writer's buffer. */
 class WideLookupTest {

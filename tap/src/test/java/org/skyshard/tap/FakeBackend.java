@@ -23,6 +23,8 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.tap.backend.PublishedReleases;
+import org.skyshard.tap.backend.TapBackend;
 
 /** Answers the queries in {@link #results}, {@code upload} with the last upload, and {@code block} never. */
 final class FakeBackend implements TapBackend, QueryService {

@@ -16,11 +16,11 @@ import org.skyshard.cli.Main;
 import org.skyshard.cli.cluster.ClusterLayout;
 import org.skyshard.cli.cluster.LocalCluster;
 import org.skyshard.cli.cluster.LocalNode;
-import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.node.Ports;
 
 /**
  * A cluster of real processes for tests, on free loopback ports and small enough for two cores. Node IDs are

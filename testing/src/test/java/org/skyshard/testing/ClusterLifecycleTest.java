@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.node.Ports;
 import org.skyshard.common.client.TapClient;
 
 /** The operator's commands on a cluster of real processes. */

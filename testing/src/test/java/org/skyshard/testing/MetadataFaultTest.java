@@ -23,12 +23,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
-import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.common.SkyshardException;
 
 /**

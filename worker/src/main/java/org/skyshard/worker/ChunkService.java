@@ -28,7 +28,7 @@ import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 import org.skyshard.exchange.task.ExecutionThreads;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.RowLocation;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 
 /** The RPCs that only workers serve. */

@@ -20,18 +20,18 @@ import org.skyshard.exchange.task.ChunkTaskRunner;
 import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.SliceTimer;
-import org.skyshard.executor.Fragment;
-import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
-import org.skyshard.executor.SharedScan;
+import org.skyshard.executor.api.Fragment;
+import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.api.SharedScan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
-import org.skyshard.storage.ChunkVisit;
-import org.skyshard.storage.LookupPlanner;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowConstraint;
-import org.skyshard.storage.SlicePlanner;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.pruning.SlicePlanner;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.LookupPlanner;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Runs an interactive task outside the convoys, on the calling thread, reading only the pages that it needs. */
 final class LookupRunner implements ChunkTaskRunner {

@@ -3,11 +3,11 @@ package org.skyshard.worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import org.skyshard.cluster.BackgroundTask;
-import org.skyshard.cluster.NodeConfiguration;
 import org.skyshard.cluster.NodeRuntime;
-import org.skyshard.cluster.Subscription;
-import org.skyshard.cluster.release.WorkerReleases;
+import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
@@ -15,12 +15,12 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
 import org.skyshard.storage.ChunkStore;
-import org.skyshard.storage.ChunkVisit;
-import org.skyshard.storage.CorruptFileException;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowLocation;
-import org.skyshard.storage.ScanStore;
-import org.skyshard.storage.StorageOptions;
+import org.skyshard.storage.file.CorruptFileException;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.scan.ScanStore;
 
 /** A worker's access to its release files. A file that fails a read is reported for repair. Thread-safe. */
 final class WorkerStorage implements TableProvider, AutoCloseable {

@@ -18,7 +18,7 @@ import org.skyshard.benchmark.BenchmarkOptions.SoloRuns;
 import org.skyshard.benchmark.BenchmarkOptions.TemplateSet;
 import org.skyshard.benchmark.BenchmarkReport;
 import org.skyshard.benchmark.SurveyDay;
-import org.skyshard.cli.Terminal;
+import org.skyshard.cli.terminal.Terminal;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import picocli.CommandLine.Command;

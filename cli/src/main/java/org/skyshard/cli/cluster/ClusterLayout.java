@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.skyshard.cli.node.JvmOptions;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

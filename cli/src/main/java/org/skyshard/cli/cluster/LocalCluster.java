@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.DirectoryLock;
-import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.Ports;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.node.DirectoryLock;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.node.Ports;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

@@ -11,10 +11,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cli.Main;
 import org.skyshard.cli.node.JvmOptions;
 import org.skyshard.cli.node.NodeUrls;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 
@@ -78,7 +77,7 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
         command.add(marker);
         command.addAll(JvmOptions.createOptions(role, layout.computeCores(role), layout.computeHeapBytes(role)));
         command.addAll(layout.jvmOptions());
-        command.addAll(List.of("-cp", classPath, Main.class.getName()));
+        command.addAll(List.of("-cp", classPath, "org.skyshard.cli.Main"));
         command.addAll(createArguments());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(clusterDirectory.toFile())

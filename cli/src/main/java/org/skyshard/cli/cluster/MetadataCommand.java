@@ -8,7 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberClient;

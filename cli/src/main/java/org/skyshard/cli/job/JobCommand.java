@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.query.ConnectionOptions;
 import org.skyshard.cli.query.JobWaiter;
 import org.skyshard.cli.query.OutputOptions;
-import org.skyshard.cli.query.TextTable;
+import org.skyshard.cli.terminal.TextTable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.JobSummary;

@@ -1,7 +1,7 @@
 package org.skyshard.cli.node;
 
 import java.util.function.IntConsumer;
-import org.skyshard.cluster.EssentialThreadError;
+import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,7 +4,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
-import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 
 /**
  * Detects a heap so full that the node does little but collect garbage. G1 then throws no OutOfMemoryError for as long as

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cli.ByteSizeConverter;
+import org.skyshard.cli.terminal.ByteSizeConverter;
 import picocli.CommandLine.Option;
 
 /** The options that every node has. */

@@ -1,6 +1,7 @@
 package org.skyshard.cli.query;
 
 import java.time.Duration;
+import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.TapClient;
 

@@ -13,6 +13,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cli.terminal.StatusLine;
+import org.skyshard.cli.terminal.TextTable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapResult;

@@ -1,7 +1,7 @@
 package org.skyshard.cli.release;
 
 import java.time.Duration;
-import org.skyshard.cli.query.StatusLine;
+import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.coordinator.release.LoadStatus;
 
 /** Progress on standard error: one line that is rewritten on a terminal, and otherwise a line every ten seconds. */

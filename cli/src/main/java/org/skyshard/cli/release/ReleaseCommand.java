@@ -1,6 +1,6 @@
 package org.skyshard.cli.release;
 
-import static org.skyshard.cli.ByteSizeConverter.formatBytes;
+import static org.skyshard.cli.terminal.ByteSizeConverter.formatBytes;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.query.ConnectionOptions;
-import org.skyshard.cli.query.TextTable;
+import org.skyshard.cli.terminal.TextTable;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;

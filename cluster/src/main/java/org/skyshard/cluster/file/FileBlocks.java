@@ -11,7 +11,7 @@ import org.skyshard.common.SkyshardException;
 
 /** The checksummed blocks in which files cross the network. */
 public final class FileBlocks {
-    static final int BLOCK_BYTES = 256 << 10;
+    public static final int BLOCK_BYTES = 256 << 10;
 
     private FileBlocks() {}
 
@@ -32,7 +32,7 @@ public final class FileBlocks {
         return block.getData();
     }
 
-    static FileBlock wrapBytes(byte[] data, int offset, int length) {
+    public static FileBlock wrapBytes(byte[] data, int offset, int length) {
         ByteString bytes = UnsafeByteOperations.unsafeWrap(data, offset, length);
         return FileBlock.newBuilder()
                 .setData(bytes)

@@ -79,7 +79,7 @@ public final class LocalFileStore implements FileStore {
     }
 
     /** Classifies an I/O error on the file {@code name}. */
-    static SkyshardException convertFailure(String name, IOException failure) {
+    public static SkyshardException convertFailure(String name, IOException failure) {
         if (failure instanceof NoSuchFileException) {
             return new SkyshardException(ErrorCode.CORRUPT_DATA, "file " + name + " is missing", failure);
         }
@@ -126,7 +126,7 @@ public final class LocalFileStore implements FileStore {
         return createFile(name, IoClass.RESULT);
     }
 
-    PendingFile createFile(String name, IoClass ioClass) {
+    public PendingFile createFile(String name, IoClass ioClass) {
         try {
             var _ = resolvePath(directories.getFirst(), name);
             return new LocalPendingFile(name, createTemporaryPath(), ioClass);

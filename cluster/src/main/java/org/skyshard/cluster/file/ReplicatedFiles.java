@@ -3,7 +3,7 @@ package org.skyshard.cluster.file;
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.function.Consumer;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Subscription;
 
 /**
  * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.

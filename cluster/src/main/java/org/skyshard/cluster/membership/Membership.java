@@ -2,7 +2,7 @@ package org.skyshard.cluster.membership;
 
 import java.util.List;
 import java.util.Optional;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Subscription;
 
 /**
  * A cached view of the registered nodes. Methods do not block. Thread-safe.

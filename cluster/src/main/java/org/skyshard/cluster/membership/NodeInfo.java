@@ -2,7 +2,7 @@ package org.skyshard.cluster.membership;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.NodeMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -36,7 +36,7 @@ public record NodeInfo(
                 message.getUrl());
     }
 
-    static NodeInfo parseBytes(byte[] bytes) {
+    public static NodeInfo parseBytes(byte[] bytes) {
         try {
             return fromMessage(NodeMessage.parseFrom(bytes));
         } catch (InvalidProtocolBufferException failure) {

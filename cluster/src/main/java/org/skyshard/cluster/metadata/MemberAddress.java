@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.skyshard.cluster.Ports;
+import org.skyshard.cluster.node.Ports;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

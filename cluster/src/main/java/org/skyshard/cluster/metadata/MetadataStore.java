@@ -3,7 +3,7 @@ package org.skyshard.cluster.metadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Subscription;
 
 /**
  * A replicated tree of small versioned entries. Thread-safe.

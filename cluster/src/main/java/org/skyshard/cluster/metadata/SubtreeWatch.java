@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.common.SkyshardException;
 
 /** Delivers the events of one persistent watch on its own thread. A failed delivery is repeated with the root path. */

@@ -23,7 +23,7 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.common.PathUtils;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;

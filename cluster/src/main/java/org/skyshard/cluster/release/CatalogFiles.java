@@ -14,7 +14,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.placement.Placement;
@@ -24,15 +24,15 @@ import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.StoredFile;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
 
 /**
  * The manifests and placements that the catalog refers to. Every node keeps a durable copy of each, so a release stays
  * usable as long as any node survives. Former placements stay until the release is dropped, because a metadata backup
  * may refer to them; the many intermediate placements of a move stay on their initial holders only. Thread-safe.
  */
-final class CatalogFiles {
+public final class CatalogFiles {
     private static final int MIN_REPLICA_COUNT = 3;
     private static final String INTERMEDIATE_SUFFIX = ".intermediate";
 
@@ -47,7 +47,7 @@ final class CatalogFiles {
 
     private final Striped<Lock> loadLocks = Striped.lazyWeakLock(1 << 16);
 
-    CatalogFiles(ReleaseServices services) {
+    public CatalogFiles(ReleaseServices services) {
         this.services = services;
     }
 
@@ -55,12 +55,12 @@ final class CatalogFiles {
         return releaseDirectory + "/.placements";
     }
 
-    static boolean isCatalogFile(ReleaseRecord release, String name) {
+    public static boolean isCatalogFile(ReleaseRecord release, String name) {
         return name.equals(release.getManifest().getName())
                 || name.startsWith(getPlacementDirectory(release.getDirectory()));
     }
 
-    static FileInfo describeFile(StoredFile file) {
+    public static FileInfo describeFile(StoredFile file) {
         return new FileInfo(file.name(), file.size(), file.checksum());
     }
 
@@ -70,12 +70,11 @@ final class CatalogFiles {
                 .toArray();
     }
 
-    @Nullable
-    ReleaseManifest findCachedManifest(String manifestHash) {
+    public @Nullable ReleaseManifest findCachedManifest(String manifestHash) {
         return manifestsByHash.get(manifestHash);
     }
 
-    ReleaseManifest loadManifest(ReleaseRecord release) {
+    public ReleaseManifest loadManifest(ReleaseRecord release) {
         return loadOnce(manifestsByHash, release.getManifestHash(), () -> {
             ReleaseManifest manifest = ReleaseManifest.parse(readFile(release.getManifest()));
             if (!manifest.getHash().equals(release.getManifestHash())) {
@@ -106,7 +105,7 @@ final class CatalogFiles {
         });
     }
 
-    ReplicaMoves loadMoves(ReleaseRecord release) {
+    public ReplicaMoves loadMoves(ReleaseRecord release) {
         Placement current = loadPlacement(release.getPlacement());
         return new ReplicaMoves(
                 current, release.hasTargetPlacement() ? loadPlacement(release.getTargetPlacement()) : current);
@@ -128,7 +127,7 @@ final class CatalogFiles {
     }
 
     /** Forgets whatever {@code snapshot} does not refer to. */
-    void evictUnreferenced(CatalogSnapshot snapshot) {
+    public void evictUnreferenced(CatalogSnapshot snapshot) {
         List<ReleaseRecord> releases = snapshot.catalog().getReleasesList();
         manifestsByHash
                 .values()

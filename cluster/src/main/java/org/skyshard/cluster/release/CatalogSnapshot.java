@@ -9,12 +9,12 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /** One version of the release catalog. */
-record CatalogSnapshot(CatalogRecord catalog, int version) {
-    static ReleaseState getState(ReleaseRecord release) {
+public record CatalogSnapshot(CatalogRecord catalog, int version) {
+    public static ReleaseState getState(ReleaseRecord release) {
         return ReleaseState.valueOf(release.getState());
     }
 
-    static boolean haveSamePlacements(ReleaseRecord first, ReleaseRecord second) {
+    public static boolean haveSamePlacements(ReleaseRecord first, ReleaseRecord second) {
         return first.getPlacement().equals(second.getPlacement())
                 && first.getTargetPlacement().equals(second.getTargetPlacement());
     }
@@ -30,14 +30,14 @@ record CatalogSnapshot(CatalogRecord catalog, int version) {
                 .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "release " + name + " does not exist"));
     }
 
-    Optional<ReleaseRecord> findByHash(String manifestHash) {
+    public Optional<ReleaseRecord> findByHash(String manifestHash) {
         return listCompleteReleases().stream()
                 .filter(release -> release.getManifestHash().equals(manifestHash))
                 .findFirst();
     }
 
     /** Returns the releases that have a manifest and a placement. */
-    List<ReleaseRecord> listCompleteReleases() {
+    public List<ReleaseRecord> listCompleteReleases() {
         return catalog.getReleasesList().stream()
                 .filter(ReleaseRecord::hasManifest)
                 .toList();

@@ -21,7 +21,7 @@ import org.skyshard.common.SkyshardException;
 
 /** Reads and updates the release catalog, which is one metadata entry so that every change is atomic. Thread-safe. */
 public final class CatalogStore {
-    static final String CATALOG_PATH = "/releases/catalog";
+    public static final String CATALOG_PATH = "/releases/catalog";
     static final String RELEASES_DIRECTORY = "releases";
 
     private static final int FORMAT_VERSION = 1;
@@ -68,7 +68,7 @@ public final class CatalogStore {
     }
 
     /** Returns the catalog as this client's server knows it, creating it in a new cluster. */
-    CatalogSnapshot readCatalog() {
+    public CatalogSnapshot readCatalog() {
         Optional<VersionedValue> value = metadata.getValue(CATALOG_PATH);
         if (value.isEmpty()) {
             try {
@@ -98,7 +98,7 @@ public final class CatalogStore {
     }
 
     /** Returns a catalog that includes every change acknowledged before this call. */
-    CatalogSnapshot readLatestCatalog() {
+    public CatalogSnapshot readLatestCatalog() {
         metadata.awaitWriteBarrier();
         return readCatalog();
     }
@@ -131,7 +131,7 @@ public final class CatalogStore {
     }
 
     /** Deletes the local release directories that have a tombstone, and returns their names. */
-    List<String> deleteDroppedDirectories(CatalogSnapshot snapshot, FileStore files) {
+    public List<String> deleteDroppedDirectories(CatalogSnapshot snapshot, FileStore files) {
         Set<String> liveDirectories = snapshot.catalog().getReleasesList().stream()
                 .map(ReleaseRecord::getDirectory)
                 .collect(Collectors.toSet());

@@ -1,7 +1,7 @@
 package org.skyshard.cluster.release;
 
 import org.skyshard.cluster.placement.Placement;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** A release whose files are not deleted until this pin is closed. Thread-safe; closing is idempotent. */
 public interface PinnedRelease extends AutoCloseable {

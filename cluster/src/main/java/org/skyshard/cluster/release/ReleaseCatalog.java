@@ -8,7 +8,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReplicationReport;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** The releases of the cluster, as a coordinator sees them. Thread-safe. */
 public interface ReleaseCatalog {

@@ -7,19 +7,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.skyshard.cluster.Counters;
-import org.skyshard.cluster.file.FileFetcher;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.cluster.transfer.FileFetcher;
 
 /** The services of a node on which its release components are built. */
 public record ReleaseServices(
@@ -33,12 +33,12 @@ public record ReleaseServices(
         RemoteFiles remoteFiles,
         FileFetcher fetcher,
         ReplicatedFiles replicatedFiles) {
-    ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
+    public ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
         return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
     }
 
     /** Returns the registered nodes among {@code nodeIds} other than this one, resolving each only when it is reached. */
-    Iterator<NodeInfo> iteratePeers(Stream<String> nodeIds) {
+    public Iterator<NodeInfo> iteratePeers(Stream<String> nodeIds) {
         return nodeIds.filter(id -> !id.equals(localNode.id()))
                 .map(membership::findNode)
                 .filter(Optional::isPresent)
@@ -47,7 +47,7 @@ public record ReleaseServices(
     }
 
     /** Returns the sources of a file that every node stores: its first holders and, only if those fail, all others. */
-    Iterator<NodeInfo> iterateSharedFileSources(List<String> holderIds) {
+    public Iterator<NodeInfo> iterateSharedFileSources(List<String> holderIds) {
         Iterable<NodeInfo> others = () ->
                 iteratePeers(shuffleIds(NodeRegistration.listNodeIds(metadata)).filter(id -> !holderIds.contains(id)));
         return Iterables.<NodeInfo>concat(() -> iteratePeers(shuffleIds(holderIds)), others)

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
@@ -19,8 +19,8 @@ import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.StoredFile;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
 
 /** Registers loads, and stages and verifies releases. Thread-safe. */
 final class ReleaseStager {

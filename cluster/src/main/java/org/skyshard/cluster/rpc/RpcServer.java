@@ -22,7 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;

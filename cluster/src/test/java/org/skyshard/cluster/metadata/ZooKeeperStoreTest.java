@@ -18,11 +18,11 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.membership.NodeRegistration;
 import org.skyshard.cluster.metadata.MetadataOperation.Check;
 import org.skyshard.cluster.metadata.MetadataOperation.Create;
 import org.skyshard.cluster.metadata.MetadataOperation.Delete;
 import org.skyshard.cluster.metadata.MetadataOperation.Update;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.common.SkyshardException;
 
 class ZooKeeperStoreTest {

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 
 class PlacementTest {
     static List<NodeInfo> createWorkers(int workerCount, int workersPerDomain) {

@@ -9,12 +9,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.skyshard.cluster.NodeRole;
-import org.skyshard.cluster.file.FileFetcher;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.transfer.FileFetcher;
 
 class CatalogFilesTest {
     @Test

@@ -13,16 +13,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
-import org.skyshard.cluster.Concurrency;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.PlacementPlanner;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ManifestEntry;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /**
  * Many worker runtimes in one JVM against a real metadata member. It prints the time of each step; for larger sizes

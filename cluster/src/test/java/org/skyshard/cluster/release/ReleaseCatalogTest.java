@@ -32,7 +32,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.release.ReleaseManifest;
 
 class ReleaseCatalogTest {
     private static final int UNIT_COUNT = 24;

@@ -24,7 +24,7 @@ import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.WorkerReplication;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.storage.release.ReleaseManifest;
 
 class ReplicaRepairTest {
     private static final int UNIT_COUNT = 48;

@@ -7,12 +7,12 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.PlacementPlanner;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ManifestEntry;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.TableEntry;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.proto.TableEntry;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Stages releases of small files on an {@link InProcessCluster} that has coordinator-0 and worker-1. */
 final class TestReleases {

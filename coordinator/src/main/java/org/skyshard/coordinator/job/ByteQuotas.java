@@ -8,6 +8,9 @@ import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.JobLister;
+import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
 

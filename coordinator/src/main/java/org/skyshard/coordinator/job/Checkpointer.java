@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;

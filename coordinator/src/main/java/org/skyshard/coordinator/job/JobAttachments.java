@@ -6,6 +6,8 @@ import java.util.TreeSet;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobStore;
 
 /** Stores data derived from a result with its job, for all coordinators. A lost attachment is absent. Thread-safe. */
 record JobAttachments(JobStore store, JobFiles files) {

@@ -2,6 +2,8 @@ package org.skyshard.coordinator.job;
 
 import java.util.concurrent.Semaphore;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;

@@ -6,6 +6,7 @@ import java.util.concurrent.Future;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -17,7 +18,7 @@ import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.Partial;
-import org.skyshard.planner.PlannedQuery;
+import org.skyshard.planner.api.PlannedQuery;
 
 /**
  * Records one attempt of a job: its start, its checkpoints and its result. The start is committed while the query

@@ -6,6 +6,7 @@ import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobProgress;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.ProgressReport;

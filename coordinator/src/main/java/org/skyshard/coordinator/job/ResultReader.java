@@ -19,6 +19,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.RowRangeSource;
+import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.exchange.partial.FrameCodec;
 import org.skyshard.exchange.protocol.FrameBlock;

@@ -2,7 +2,7 @@ package org.skyshard.coordinator.job;
 
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 
 /** Bounds the memory of the uploads that a coordinator's jobs have loaded. Further jobs wait in phase QUEUED. Thread-safe. */

@@ -4,15 +4,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.MemoryTableData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.vector.MemoryTableData;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
 
 /** The uploads, TAP_SCHEMA tables and chunk routers of the running queries, for the stages that run on this coordinator. */
 public final class AttachedTables implements TableProvider {

@@ -19,9 +19,9 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
-import org.skyshard.storage.ChunkPruner;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowConstraint;
+import org.skyshard.storage.pruning.ChunkPruner;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Finds the chunks that each scan stage needs, and estimates what it reads in them. Thread-safe. */
 final class ChunkSelector {

@@ -31,7 +31,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.RowLocation;
 
 /** The first hop of an ID lookup: asks the index shards' replicas, with hedging. A failure is never "no such ID". */
 final class IdLocator {

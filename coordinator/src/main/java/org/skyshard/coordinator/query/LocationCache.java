@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.RowLocation;
 
 /** The locations of frequently requested IDs, absent ones included. Releases are immutable, so no entry goes stale. Thread-safe. */
 final class LocationCache {

@@ -12,7 +12,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.plan.QueryPlan;
-import org.skyshard.planner.PlannedQuery;
+import org.skyshard.planner.api.PlannedQuery;
 
 /**
  * A planned query, which pins its release until it is closed.

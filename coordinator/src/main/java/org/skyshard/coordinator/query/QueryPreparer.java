@@ -20,10 +20,10 @@ import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.tapschema.TapSchemaTables;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
-import org.skyshard.planner.PlannedQuery;
 import org.skyshard.planner.Planner;
-import org.skyshard.planner.PlannerOptions;
-import org.skyshard.planner.PlanningContext;
+import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
 public final class QueryPreparer {

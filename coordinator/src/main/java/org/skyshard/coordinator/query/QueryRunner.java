@@ -27,7 +27,7 @@ import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.task.TaskExecutor;
-import org.skyshard.planner.PlannedQuery;
+import org.skyshard.planner.api.PlannedQuery;
 
 /** Runs prepared queries on the calling thread: prunes, classifies, admits and drives them. Thread-safe. */
 public final class QueryRunner {

@@ -18,13 +18,13 @@ import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.exchange.protocol.ChunkRows;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.plan.ChunkRouting;
-import org.skyshard.storage.ChunkPruner;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowConstraint;
+import org.skyshard.storage.pruning.ChunkPruner;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Routes rows to the chunks of a query's release: positions by the chunk map, and IDs through the ID index. */
 final class ReleaseRouter implements ChunkRouter {

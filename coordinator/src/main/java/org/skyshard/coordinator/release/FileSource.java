@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
@@ -19,6 +18,7 @@ import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.unit.InputSplits;
 
 /** The files of a manifest. Only keys are shuffled by ID; whole rows cross the network once, to their chunks. */
 final class FileSource implements LoadSource {

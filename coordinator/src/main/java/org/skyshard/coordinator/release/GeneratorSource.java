@@ -14,7 +14,7 @@ import org.skyshard.ingest.proto.GeneratorOptions;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.TablePlan;
-import org.skyshard.storage.TableEntries;
+import org.skyshard.storage.release.TableEntries;
 
 /** The synthetic catalog. Its chunk map follows from the model, so nothing is read or shuffled. */
 final class GeneratorSource implements LoadSource {

@@ -11,7 +11,6 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.SchemaResolver;
 import org.skyshard.ingest.proto.DuplicateId;
@@ -20,7 +19,8 @@ import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.TablePlan;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.ColumnTypes;
-import org.skyshard.storage.TableEntries;
+import org.skyshard.ingest.unit.InputSplits;
+import org.skyshard.storage.release.TableEntries;
 
 /**
  * The schemas, units and sizes of a load, derived from the inspection of its files. The number of units depends on the

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.proto.FileColumns;
 import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.unit.InputSplits;
 
 /** The units of INSPECT for one table, and what they find. Files with equal columns share one layout. For one thread. */
 final class InspectedTable {

@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.PlacementPlanner;
-import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.LoadSettings;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.ingest.shuffle.Peers;
+import org.skyshard.storage.release.IdKeys;
 
 /** Places a release so that a resumed load keeps the replicas that it has already written. */
 final class LoadPlacement {

@@ -34,7 +34,6 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.ChunkLedger;
-import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.IngestGrpc;
 import org.skyshard.ingest.proto.ListRequest;
@@ -44,6 +43,7 @@ import org.skyshard.ingest.proto.PhaseKey;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
+import org.skyshard.ingest.shuffle.Peers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

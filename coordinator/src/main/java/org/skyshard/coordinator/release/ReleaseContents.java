@@ -26,11 +26,11 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.ingest.manifest.ManifestFormatter;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.StoredFile;
 import org.skyshard.storage.parquet.ParquetWriter;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
 
 /** The tables, chunks and files of a pinned release. */
 public final class ReleaseContents implements AutoCloseable {

@@ -19,17 +19,17 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.ManifestBuilder;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.TableEntries;
+import org.skyshard.ingest.shuffle.Peers;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.release.ManifestBuilder;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.TableEntries;
 
 /** Runs the phases that write and replicate a release's files, and assembles its manifest. */
 final class ReleaseWriter {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.Subscription;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 
 class UploadBudgetTest {

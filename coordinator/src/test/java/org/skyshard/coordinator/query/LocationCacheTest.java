@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.RowLocation;
 
 class LocationCacheTest {
     private final LocationCache cache = new LocationCache(1 << 20);

@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
-import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.ingest.shuffle.Peers;
 
 class LoadPlacementTest {
     private static final long[] UNIT_BYTES =

@@ -21,12 +21,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.NodeRole;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
-import org.skyshard.ingest.InputSplits;
-import org.skyshard.ingest.Peers;
 import org.skyshard.ingest.generator.CatalogGenerator;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestValue;
@@ -43,10 +41,12 @@ import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
 import org.skyshard.ingest.reader.TableFile;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ColumnSummary;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ReleaseManifest;
+import org.skyshard.ingest.shuffle.Peers;
+import org.skyshard.ingest.unit.InputSplits;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ColumnSummary;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /**
  * Runs the coordinator's side of a load of production-width rows against workers that answer at once. There is one worker of

@@ -45,7 +45,7 @@ import org.skyshard.common.sky.Sphere;
 import org.skyshard.ingest.generator.HollisSchema;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.shuffle.UnitStore;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.RowLocation;
 
 class ReleaseLoadTest {
     @TempDir

@@ -15,12 +15,12 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.storage.ChunkStore;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowLocation;
-import org.skyshard.storage.StorageOptions;
-import org.skyshard.storage.StoredFile;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.StoredFile;
 
 /** Reads a release from the workers' disks, and checks the invariants of its layout. */
 record StoredRelease(ReleaseManifest manifest, Placement placement, Function<String, Path> fileRoots) {

@@ -16,7 +16,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Partial;
-import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.api.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,6 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.executor.Fragment;
+import org.skyshard.executor.api.Fragment;
 
 /** Runs the tasks of CHUNKS stages. */
 public interface ChunkTaskRunner {

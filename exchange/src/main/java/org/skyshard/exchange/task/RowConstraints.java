@@ -13,14 +13,14 @@ import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.ScanConstraint;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.RowConstraint;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.release.IdKeys;
 
 /** Converts a plan's constraints to the storage layer's. */
 public final class RowConstraints {

@@ -3,7 +3,7 @@ package org.skyshard.exchange.task;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.executor.output.ChunkRouter;
+import org.skyshard.executor.api.ChunkRouter;
 
 /** The tables that a node can scan outside chunks: replicated ones on a worker, attached ones on a coordinator. */
 public interface TableProvider {

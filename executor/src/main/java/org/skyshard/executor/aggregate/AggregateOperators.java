@@ -2,7 +2,9 @@ package org.skyshard.executor.aggregate;
 
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.clustered.ClusterAggregator;
+import org.skyshard.executor.aggregate.clustered.ClusteredOperator;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanNode;

@@ -8,7 +8,14 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.accumulator.Accumulator;
+import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.CountAccumulator;
+import org.skyshard.executor.aggregate.accumulator.ResultBatch;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;
@@ -123,7 +130,7 @@ final class GroupStates {
             int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));
             downstream.consume(new ResultBatch(groups.length, layout.getOutputColumnCount()) {
                 @Override
-                ColumnVector computeColumn(int index, Selection rows) {
+                public ColumnVector computeColumn(int index, Selection rows) {
                     int count = rows.getCount();
                     int[] selected = Indexes.gatherElements(groups, rows.getRows(), count);
                     return index < layout.getKeyCount()

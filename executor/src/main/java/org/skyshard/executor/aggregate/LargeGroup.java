@@ -14,7 +14,18 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.accumulator.Accumulator;
+import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.Grouping;
+import org.skyshard.executor.aggregate.accumulator.PercentileRanks;
+import org.skyshard.executor.aggregate.accumulator.ResultBatch;
+import org.skyshard.executor.aggregate.accumulator.StateDefinition;
+import org.skyshard.executor.aggregate.accumulator.ValueRetainingAccumulator;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
@@ -46,7 +57,7 @@ final class LargeGroup extends ResultBatch {
     }
 
     @Override
-    ColumnVector computeColumn(int index, Selection rows) {
+    public ColumnVector computeColumn(int index, Selection rows) {
         if (index < layout.getKeyCount()) {
             return key.getKeyColumn(index, new int[1], 1);
         }

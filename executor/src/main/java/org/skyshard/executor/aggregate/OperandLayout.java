@@ -5,6 +5,7 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.UnaggregatedBatch;
 import org.skyshard.plan.Aggregate;

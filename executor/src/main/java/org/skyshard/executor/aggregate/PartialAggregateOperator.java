@@ -1,7 +1,9 @@
 package org.skyshard.executor.aggregate;
 
 import org.jspecify.annotations.Nullable;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.StateDefinition;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.FrequentKeys;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;

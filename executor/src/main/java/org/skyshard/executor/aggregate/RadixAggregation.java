@@ -3,7 +3,7 @@ package org.skyshard.executor.aggregate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.KeyHashes;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;

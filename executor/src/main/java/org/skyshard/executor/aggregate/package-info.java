@@ -1,2 +1,2 @@
-/** Aggregation with exact states, whose results do not depend on the order or the division of the input. */
+/** Hash aggregation. All states are exact, so results do not depend on the order or the division of the input. */
 package org.skyshard.executor.aggregate;

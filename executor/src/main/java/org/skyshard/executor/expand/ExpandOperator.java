@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.expression.ExpressionEvaluator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;

@@ -6,6 +6,9 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.expression.graph.InputNode;
+import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.RowBatch;
 

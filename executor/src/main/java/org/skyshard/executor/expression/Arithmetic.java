@@ -1,10 +1,13 @@
 package org.skyshard.executor.expression;
 
 import org.skyshard.common.DataType;
-import org.skyshard.executor.kernel.DoubleKernels;
-import org.skyshard.executor.kernel.IntegerKernels;
+import org.skyshard.executor.expression.graph.ConstantNode;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Operation;
-import org.skyshard.executor.kernel.RoundingKernels;
+import org.skyshard.executor.kernel.numeric.DoubleKernels;
+import org.skyshard.executor.kernel.numeric.IntegerKernels;
+import org.skyshard.executor.kernel.numeric.RoundingKernels;
 import org.skyshard.plan.Function;
 
 /** Builds numeric functions. Each rewrite here preserves the bits of every result. */

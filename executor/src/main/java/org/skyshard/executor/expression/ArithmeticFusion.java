@@ -7,12 +7,14 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.expression.Arithmetic.ConstantDividend;
 import org.skyshard.executor.expression.Arithmetic.WithConstant;
-import org.skyshard.executor.kernel.ArithmeticProgram;
-import org.skyshard.executor.kernel.ArithmeticProgram.Apply;
-import org.skyshard.executor.kernel.ArithmeticProgram.Load;
-import org.skyshard.executor.kernel.ArithmeticProgram.Parameter;
-import org.skyshard.executor.kernel.ArithmeticProgram.Step;
+import org.skyshard.executor.expression.graph.KernelNode;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.numeric.ArithmeticProgram;
+import org.skyshard.executor.kernel.numeric.ArithmeticProgram.Apply;
+import org.skyshard.executor.kernel.numeric.ArithmeticProgram.Load;
+import org.skyshard.executor.kernel.numeric.ArithmeticProgram.Parameter;
+import org.skyshard.executor.kernel.numeric.ArithmeticProgram.Step;
 import org.skyshard.plan.Function;
 
 /**

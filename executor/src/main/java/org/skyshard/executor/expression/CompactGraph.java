@@ -7,6 +7,15 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.expression.graph.CaseNode;
+import org.skyshard.executor.expression.graph.CompactRuns;
+import org.skyshard.executor.expression.graph.ConstantNode;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
+import org.skyshard.executor.expression.graph.KernelNode;
+import org.skyshard.executor.expression.graph.LogicalNode;
+import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.ParentMapping;
+import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.RowBatch;
@@ -69,7 +78,7 @@ final class CompactGraph {
         }
 
         @Override
-        ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+        public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
             ColumnVector shared = previous == null && source.nanosPerRow >= MINIMUM_SHARED_NANOS
                     ? source.evaluateIfShared(rows.getCount())
                     : null;
@@ -160,7 +169,7 @@ final class CompactGraph {
         return new KernelNode(
                 graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {sourceRows}) {
             @Override
-            ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+            public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
                 return rows.getCount() < input.getRowCount()
                         ? super.compute(rows, previous)
                         : buffer.compressRows(

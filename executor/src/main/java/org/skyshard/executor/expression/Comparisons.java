@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.executor.expression.Arithmetic.WithConstant;
+import org.skyshard.executor.expression.graph.ConstantNode;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Comparison;
-import org.skyshard.executor.kernel.GeometryKernels;
 import org.skyshard.executor.kernel.PredicateKernels;
 import org.skyshard.executor.kernel.ScaledComparison;
+import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.plan.Function;
 
 /**

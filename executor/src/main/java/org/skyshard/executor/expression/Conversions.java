@@ -1,7 +1,9 @@
 package org.skyshard.executor.expression;
 
 import org.skyshard.common.DataType;
-import org.skyshard.executor.kernel.Casts;
+import org.skyshard.executor.expression.graph.ConstantNode;
+import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.kernel.numeric.Casts;
 import org.skyshard.plan.Function;
 
 /** Builds and removes CAST nodes. */

@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;

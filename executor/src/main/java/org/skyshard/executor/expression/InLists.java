@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.skyshard.common.DataType;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.MembershipKernels;
 import org.skyshard.executor.kernel.Operation;

@@ -2,7 +2,8 @@ package org.skyshard.executor.expression;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.expression.Arithmetic.WithConstant;
-import org.skyshard.executor.kernel.LogarithmBinKernel;
+import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.kernel.numeric.LogarithmBinKernel;
 import org.skyshard.plan.Function;
 
 /** A function that differs from {@code scale * log2(x) + offset} by {@code error} at most, for any positive REAL x. */

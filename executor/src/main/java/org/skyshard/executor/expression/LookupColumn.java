@@ -4,6 +4,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Prefetch;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.VectorBuffer;

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.expression.Arithmetic.WithConstant;
 import org.skyshard.executor.expression.Comparisons.FloatingRange;
-import org.skyshard.executor.kernel.Logarithm;
+import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.ParentNode;
+import org.skyshard.executor.kernel.numeric.Logarithm;
 import org.skyshard.plan.Function;
 
 /**

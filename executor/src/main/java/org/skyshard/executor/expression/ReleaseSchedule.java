@@ -7,6 +7,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.skyshard.common.DataType;
+import org.skyshard.executor.expression.graph.InputNode;
+import org.skyshard.executor.expression.graph.KernelNode;
+import org.skyshard.executor.expression.graph.Node;
 
 /**
  * Decides when the arrays of each node return to the pool, for views that consume every batch in a fixed order: after

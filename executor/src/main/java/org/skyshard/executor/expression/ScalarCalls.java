@@ -7,15 +7,18 @@ import java.util.Objects;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.executor.expression.graph.ConstantNode;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.ControlKernels;
-import org.skyshard.executor.kernel.GeometryKernels;
-import org.skyshard.executor.kernel.HealpixKernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.SampleKernel;
-import org.skyshard.executor.kernel.ShiftKernels;
-import org.skyshard.executor.kernel.StringKernels;
 import org.skyshard.executor.kernel.TimestampKernels;
+import org.skyshard.executor.kernel.numeric.GeometryKernels;
+import org.skyshard.executor.kernel.numeric.HealpixKernel;
+import org.skyshard.executor.kernel.numeric.ShiftKernels;
+import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
 
 /** Builds the functions whose arguments are all values, as opposed to conditions. */

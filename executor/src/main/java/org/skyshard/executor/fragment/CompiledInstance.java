@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
-import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.plan.PlanNode;

@@ -6,7 +6,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.executor.FragmentContext;
+import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.expression.Literals;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;

@@ -2,9 +2,9 @@ package org.skyshard.executor.fragment;
 
 import java.util.List;
 import org.skyshard.executor.expression.AdaptiveView;
-import org.skyshard.executor.expression.ExpressionGraph;
 import org.skyshard.executor.expression.ReleaseSchedule;
 import org.skyshard.executor.expression.RowView;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
-import org.skyshard.executor.neighbor.NeighborTable;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;

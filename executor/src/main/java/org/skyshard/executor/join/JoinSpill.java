@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.KeyHashes;
 import org.skyshard.executor.spill.PartitionedSpill;
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.expression.ExpressionEvaluator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;

@@ -1,2 +1,2 @@
-/** Hash joins and nested loop joins, and the parts that all joins share. */
+/** Hash joins, nested loop joins and joins by angular distance. */
 package org.skyshard.executor.join;

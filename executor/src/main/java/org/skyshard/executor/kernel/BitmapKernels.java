@@ -12,7 +12,7 @@ import org.skyshard.common.vector.Prefetch;
  * SIMD loops that test each of {@code rowCount} values and overwrite a bitmap with the outcomes. NaN passes no test. Each
  * vector's outcomes are shifted into the word from the top; storing the word every time is faster than a nested loop.
  */
-final class BitmapKernels {
+public final class BitmapKernels {
     private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
@@ -95,7 +95,7 @@ final class BitmapKernels {
     }
 
     /** Tests {@code value - minimum <= width}, without sign. */
-    static void testRange(long[] values, long minimum, long width, int rowCount, long[] bitmap) {
+    public static void testRange(long[] values, long minimum, long width, int rowCount, long[] bitmap) {
         int wordCount = rowCount >>> 6;
         long word = 0;
         for (int row = 0; row < wordCount << 6; row += LONGS.length()) {

@@ -21,15 +21,15 @@ public final class BufferPool {
 
     private final @Nullable FreeArrays ownArrays;
 
-    static final class FreeArrays {
+    public static final class FreeArrays {
         final ArrayDeque<double[]> doubles = new ArrayDeque<>(0);
         final ArrayDeque<float[]> floats = new ArrayDeque<>(0);
         final ArrayDeque<long[]> longs = new ArrayDeque<>(0);
         final ArrayDeque<int[]> ints = new ArrayDeque<>(0);
         final ArrayDeque<long[]> bitmaps = new ArrayDeque<>(0);
         final ArrayDeque<RowSelection> selections = new ArrayDeque<>(0);
-        /** The strings that the current query has computed for the current batch; see {@link TextBuilder}. */
-        long textBytes;
+        /** The strings that the current query has computed for the current batch; see {@code TextBuilder}. */
+        public long textBytes;
     }
 
     public BufferPool() {
@@ -40,7 +40,7 @@ public final class BufferPool {
         this.ownArrays = ownArrays;
     }
 
-    FreeArrays getFreeArrays() {
+    public FreeArrays getFreeArrays() {
         return ownArrays != null ? ownArrays : THREAD_ARRAYS.get();
     }
 

@@ -4,10 +4,10 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 
 /** Combinations of NULL bitmaps, where an absent bitmap means that no row is NULL. */
-final class Nulls {
+public final class Nulls {
     private Nulls() {}
 
-    static long @Nullable [] unite(long @Nullable [] left, long @Nullable [] right, int rowCount) {
+    public static long @Nullable [] unite(long @Nullable [] left, long @Nullable [] right, int rowCount) {
         if (left == null || right == null) {
             return left == null ? right : left;
         }
@@ -18,7 +18,7 @@ final class Nulls {
         return union;
     }
 
-    static long @Nullable [] findNaNs(double[] values, int rowCount) {
+    public static long @Nullable [] findNaNs(double[] values, int rowCount) {
         long[] nulls = Bitmaps.allocate(rowCount);
         BitmapKernels.testRange(values, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, rowCount, nulls);
         int presentCount = 0;
@@ -39,7 +39,7 @@ final class Nulls {
     }
 
     /** Sets a row in a bitmap that the caller owns, and allocates the bitmap on first use. */
-    static long[] setRow(long @Nullable [] nulls, int row, int rowCount) {
+    public static long[] setRow(long @Nullable [] nulls, int row, int rowCount) {
         long[] bitmap = nulls == null ? Bitmaps.allocate(rowCount) : nulls;
         Bitmaps.set(bitmap, row);
         return bitmap;

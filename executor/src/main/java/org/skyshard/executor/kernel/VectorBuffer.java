@@ -29,12 +29,12 @@ public final class VectorBuffer {
         this.pool = pool;
     }
 
-    BufferPool getPool() {
+    public BufferPool getPool() {
         return pool;
     }
 
     /** Returns another buffer on the same pool, which the caller releases. */
-    VectorBuffer createScratch() {
+    public VectorBuffer createScratch() {
         return new VectorBuffer(pool);
     }
 

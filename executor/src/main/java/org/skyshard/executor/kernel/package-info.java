@@ -1,2 +1,2 @@
-/** Scalar functions over whole vectors. Every kernel gives the same bits on every processor and JIT tier. */
+/** The kernel interface, buffers and predicates. Every kernel gives the same bits on every processor and JIT tier. */
 package org.skyshard.executor.kernel;

@@ -3,26 +3,26 @@ package org.skyshard.executor.neighbor;
 import java.util.Arrays;
 
 /** The candidate pairs of every row of one left batch, found once for all the joins that consume the batch. */
-final class BatchCandidates {
+public final class BatchCandidates {
     private static final int MAXIMUM_PAIRS_PER_ROW = 16;
 
     private final GridSearch search = new GridSearch();
-    final Candidates right = search.candidates;
-    int[] leftRows = {};
+    public final Candidates right = search.candidates;
+    public int[] leftRows = {};
     /** The radius that the pairs cover; negative before a search, and after one that found too many. */
     private double radius = -1;
 
     private boolean overflowed;
 
     /** Identifies the pairs among a batch's shared values. */
-    record Key(NeighborIndex index, Object raColumn, Object decColumn) {}
+    public record Key(NeighborIndex index, Object raColumn, Object decColumn) {}
 
-    boolean coversRadius(double requestedRadius) {
+    public boolean coversRadius(double requestedRadius) {
         return requestedRadius <= radius;
     }
 
     /** Searches around every row, and returns false if there are too many pairs to keep. */
-    boolean findPairs(NeighborIndex index, double[] ra, double[] dec, int rowCount, double searchRadius) {
+    public boolean findPairs(NeighborIndex index, double[] ra, double[] dec, int rowCount, double searchRadius) {
         if (overflowed) {
             return false;
         }

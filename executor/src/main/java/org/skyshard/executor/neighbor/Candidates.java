@@ -7,27 +7,27 @@ import java.util.Arrays;
  * bits of a double that estimates its squared distance in degrees, so candidates compare like their estimates. The
  * estimate decides every pair except those within its error of the radius, for which the caller computes the distance.
  */
-final class Candidates {
+public final class Candidates {
     static final long ROW_MASK = 0xFFFF_FFFFL;
 
     private static final double RELATIVE_ERROR = 1e-4;
     private static final double ABSOLUTE_ERROR = 1e-11;
 
-    long[] values = {};
-    int count;
+    public long[] values = {};
+    public int count;
 
     static long pack(double squaredDistance, int row) {
         return Double.doubleToRawLongBits(squaredDistance) & ~ROW_MASK | row;
     }
 
     /** Returns the value below which a candidate is certainly closer than the radius. */
-    static long getAcceptanceLimit(double radius) {
+    public static long getAcceptanceLimit(double radius) {
         double limit = Math.max(0, radius * (1 - RELATIVE_ERROR) - ABSOLUTE_ERROR);
         return pack(limit * limit, 0);
     }
 
     /** Returns the value from which a candidate is certainly farther than the radius. */
-    static long getRejectionLimit(double radius) {
+    public static long getRejectionLimit(double radius) {
         double limit = radius * (1 + RELATIVE_ERROR) + ABSOLUTE_ERROR;
         return pack(limit * limit, 0);
     }

@@ -12,7 +12,7 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>The estimate of a squared distance is {@code decOffset^2 + raOffset^2 * (weight - weightSlope * decOffset)}, whose
  * last factor is cos(dec) * cos(dec + decOffset) to first order.
  */
-final class GridSearch {
+public final class GridSearch {
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = DOUBLES.withLanes(long.class);
     /** The entry arrays have this many more elements, so that the last vector needs no masked load. */
@@ -22,7 +22,7 @@ final class GridSearch {
 
     private static final LongVector LANE_INDEXES = LongVector.zero(LONGS).addIndex(1);
 
-    final Candidates candidates = new Candidates();
+    public final Candidates candidates = new Candidates();
     double ra;
     double dec;
     double minimumRa;

@@ -13,7 +13,7 @@ import org.skyshard.executor.operator.RowSelection;
  * Finds the rows near a position. It builds a grid on first use, with cells that suit the density, and another only for
  * a radius that no existing grid suits. Thread-safe.
  */
-final class NeighborIndex {
+public final class NeighborIndex {
     private static final double ROWS_PER_CELL = 4;
     private static final double MAXIMUM_CROWDING = 16;
     private static final double MAXIMUM_RADIUS_IN_CELLS = 16;
@@ -28,7 +28,7 @@ final class NeighborIndex {
     private final List<PositionGrid> grids = new ArrayList<>();
 
     /** NaN is NULL. The arrays must not change. Rows outside the bitmap {@code indexedRows}, if any, may be missed. */
-    NeighborIndex(double[] ra, double[] dec, int rowCount, long @Nullable [] indexedRows) {
+    public NeighborIndex(double[] ra, double[] dec, int rowCount, long @Nullable [] indexedRows) {
         this.ra = ra;
         this.dec = dec;
         this.rowCount = rowCount;
@@ -57,14 +57,14 @@ final class NeighborIndex {
     }
 
     /** Returns true if searching the grid with this radius visits few empty cells and few distant rows. */
-    static boolean isSuitable(PositionGrid grid, double radius) {
+    public static boolean isSuitable(PositionGrid grid, double radius) {
         return radius <= MAXIMUM_RADIUS_IN_CELLS * grid.getCellDegrees()
                 && (grid.getCrowding() <= MAXIMUM_CROWDING
                         || grid.getCellDegrees() <= 2 * Math.max(radius, PositionGrid.MINIMUM_CELL_DEGREES));
     }
 
     /** Returns a suitable grid for a radius in [0, 180]. */
-    synchronized PositionGrid getGrid(double radius) {
+    public synchronized PositionGrid getGrid(double radius) {
         for (PositionGrid grid : grids) {
             if (isSuitable(grid, radius)) {
                 return grid;
@@ -82,7 +82,8 @@ final class NeighborIndex {
     }
 
     /** Appends each row that may be within a radius in [0, 180] of the position, once. */
-    void addCandidates(PositionGrid grid, double positionRa, double positionDec, double radius, GridSearch search) {
+    public void addCandidates(
+            PositionGrid grid, double positionRa, double positionDec, double radius, GridSearch search) {
         Candidates output = search.candidates;
         if (isRegular(positionRa, positionDec)) {
             grid.addCandidates(positionRa, positionDec, radius, search);
@@ -96,7 +97,7 @@ final class NeighborIndex {
         }
     }
 
-    double getDistance(double positionRa, double positionDec, int row) {
+    public double getDistance(double positionRa, double positionDec, int row) {
         return Sphere.getDistance(positionRa, positionDec, ra[row], dec[row]);
     }
 

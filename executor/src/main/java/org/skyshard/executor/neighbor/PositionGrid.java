@@ -10,7 +10,7 @@ import org.skyshard.common.sky.Sphere;
  * its index in the zone, so the memory depends only on the row count, and the cells of one ra range are one contiguous
  * run of entries. Immutable.
  */
-final class PositionGrid {
+public final class PositionGrid {
     /** Keeps zone and cell indexes within an int. */
     static final double MINIMUM_CELL_DEGREES = 1e-6;
     /** Up to this offset in ra and dec, the planar estimate's relative error is below 2e-5. */
@@ -58,12 +58,12 @@ final class PositionGrid {
         fillEntries(rows, buckets);
     }
 
-    double getCellDegrees() {
+    public double getCellDegrees() {
         return cellDegrees;
     }
 
     /** Returns the mean number of other entries in an entry's bucket. */
-    double getCrowding() {
+    public double getCrowding() {
         return crowding;
     }
 

@@ -1,2 +1,2 @@
-/** Joins by angular distance. */
+/** An in-memory spatial index for joins by angular distance. */
 package org.skyshard.executor.neighbor;

@@ -2,7 +2,7 @@ package org.skyshard.executor.sort;
 
 import com.google.common.math.LongMath;
 import java.util.Arrays;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;

@@ -3,7 +3,7 @@ package org.skyshard.executor.sort;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Operator;

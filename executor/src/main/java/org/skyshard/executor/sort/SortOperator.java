@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;

@@ -1,6 +1,6 @@
 package org.skyshard.executor.spill;
 
-import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.api.MemoryBudget;
 
 /** One operator's share of a memory budget, for one thread. */
 public final class MemoryReservation implements AutoCloseable {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
-import org.skyshard.executor.MemoryBudget;
-import org.skyshard.executor.OutputSink;
+import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.executor.api.OutputSink;
 
 /** Divides rows between partitions, in their order of arrival, and writes them to a sink in large batches. */
 public final class PartitionBuffer implements AutoCloseable {

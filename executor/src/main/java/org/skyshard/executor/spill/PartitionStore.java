@@ -7,7 +7,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 
 /** Retains rows by partition: in memory while it is granted, and otherwise in one spill file for each. For one thread. */
 public final class PartitionStore implements AutoCloseable {

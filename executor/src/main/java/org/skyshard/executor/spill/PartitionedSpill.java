@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 
 /** One spill file for each partition. One thread appends; after {@link #finishWriting}, any threads may read. */
 public final class PartitionedSpill implements AutoCloseable {

@@ -17,7 +17,7 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 
 /**
  * A temporary sequence of batches. One thread appends; after {@link #finishWriting}, any threads may read. Each record

@@ -2,10 +2,10 @@ package org.skyshard.executor.window;
 
 import java.util.List;
 import org.skyshard.common.DataType;
-import org.skyshard.executor.aggregate.ClusterDivider;
-import org.skyshard.executor.aggregate.Clusters;
-import org.skyshard.executor.aggregate.SegmentSorter;
-import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.aggregate.clustered.ClusterDivider;
+import org.skyshard.executor.aggregate.clustered.Clusters;
+import org.skyshard.executor.aggregate.input.SegmentSorter;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.SortKey;

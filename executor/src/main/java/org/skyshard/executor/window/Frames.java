@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
-import org.skyshard.executor.aggregate.Indexes;
-import org.skyshard.executor.aggregate.Ranges;
-import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.plan.WindowCall;
 
 /** Computes the frame of each position, as up to three disjoint ranges in window order. */

@@ -1,7 +1,7 @@
 package org.skyshard.executor.window;
 
 import java.util.Arrays;
-import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.aggregate.input.Segments;
 
 /**
  * Locates rows in memory within a larger partition.

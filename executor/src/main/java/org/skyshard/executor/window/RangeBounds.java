@@ -7,7 +7,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.executor.aggregate.OrderedKeys;
+import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;

@@ -3,7 +3,7 @@ package org.skyshard.executor.window;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.plan.WindowCall;
 
 /** The window functions that depend only on a row's position among its partition and its peers. */

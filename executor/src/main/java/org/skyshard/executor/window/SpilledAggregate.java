@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.aggregate.BlockTree;
-import org.skyshard.executor.aggregate.RangeAggregator;
-import org.skyshard.executor.aggregate.Ranges;
+import org.skyshard.executor.aggregate.range.BlockTree;
+import org.skyshard.executor.aggregate.range.RangeAggregator;
+import org.skyshard.executor.aggregate.range.Ranges;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.WindowCall;
 

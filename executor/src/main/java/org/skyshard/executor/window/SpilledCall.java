@@ -3,8 +3,8 @@ package org.skyshard.executor.window;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnBuilder;
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.aggregate.RangeAggregator;
+import org.skyshard.executor.aggregate.range.RangeAggregator;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.plan.WindowCall;
 
 /** Evaluates a window call by random access to a spilled partition, with memory that does not grow with its frames. */

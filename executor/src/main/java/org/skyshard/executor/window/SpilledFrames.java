@@ -7,9 +7,9 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.aggregate.Indexes;
-import org.skyshard.executor.aggregate.Ranges;
-import org.skyshard.executor.aggregate.Segments;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
 

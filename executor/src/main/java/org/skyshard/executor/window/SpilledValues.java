@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.aggregate.Ranges;
+import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.plan.WindowCall;
 
 /** The functions of {@link ValueFunctions}, for values that are any distance away in a spilled partition. */

@@ -9,8 +9,8 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
-import org.skyshard.executor.aggregate.Indexes;
-import org.skyshard.executor.aggregate.Ranges;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.plan.WindowCall;
 
 /**

@@ -1,7 +1,7 @@
 package org.skyshard.executor.window;
 
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.aggregate.ClusteredOperator;
+import org.skyshard.executor.aggregate.clustered.ClusteredOperator;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;

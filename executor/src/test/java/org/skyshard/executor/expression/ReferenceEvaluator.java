@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.skyshard.executor.kernel.Logarithm;
+import org.skyshard.executor.kernel.numeric.Logarithm;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.PlanTypes;

@@ -10,8 +10,8 @@ import java.util.Map;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.api.MemoryBudget;
 
 /** A context with a memory limit that records its use of the disk. */
 public final class SpillTestContext implements ExecutionContext {

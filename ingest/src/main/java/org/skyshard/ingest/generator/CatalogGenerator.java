@@ -16,8 +16,8 @@ import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.partition.SortedLongs;
 import org.skyshard.ingest.proto.DenseRegion;
 import org.skyshard.ingest.proto.GeneratorOptions;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.RowLocation;
 
 /** Produces any chunk, overlap or ID index shard of the synthetic catalog directly. Thread-safe. */
 public final class CatalogGenerator {

@@ -1,7 +1,7 @@
 package org.skyshard.ingest.generator;
 
 import java.util.Arrays;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.release.IdKeys;
 
 /**
  * The objects' IDs, which lie in [2^60, 2^61). An object's <em>rank</em> is its position in the ID index, and a

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.exchange.task.ExecutionThreads;

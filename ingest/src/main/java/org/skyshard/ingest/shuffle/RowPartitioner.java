@@ -14,7 +14,7 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.UnitResult;
 
 /**

@@ -17,7 +17,7 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Vectors;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.spill.MemoryReservation;
 
 /**

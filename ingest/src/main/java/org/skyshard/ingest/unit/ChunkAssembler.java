@@ -14,11 +14,11 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.Phase;
-import org.skyshard.storage.ChunkWriter;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.RowLocation;
 
 /** WRITE_CHUNKS for loaded rows: sorts one partitioned table's rows of a chunk, and those of its children. */
 final class ChunkAssembler {

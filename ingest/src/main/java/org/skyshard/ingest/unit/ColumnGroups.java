@@ -10,9 +10,8 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.spill.SpillFile;
-import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.reader.TableFiles;
 

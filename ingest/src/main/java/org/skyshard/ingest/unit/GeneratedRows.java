@@ -9,7 +9,7 @@ import org.skyshard.ingest.generator.HollisSchema;
 import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.ChunkWriter;
+import org.skyshard.storage.release.ChunkWriter;
 
 /** The synthetic catalog, which each worker generates in stored order without a shuffle. */
 record GeneratedRows(CatalogGenerator generator, LoadPhase phase) implements RowSource {

@@ -14,14 +14,14 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.partition.ChunkPlanner;
 import org.skyshard.ingest.proto.DuplicateId;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.release.IdKeys;
 
 /**
  * CHECK_IDS: joins the keys of one ID partition of a partitioned table and its children. It finds duplicate IDs, samples

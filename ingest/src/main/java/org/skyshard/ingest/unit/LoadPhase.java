@@ -9,7 +9,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.generator.CatalogGenerator;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.Phase;
@@ -18,8 +18,8 @@ import org.skyshard.ingest.proto.TablePlan;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.ShuffleReader;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.TableEntries;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.TableEntries;
 
 /** A phase's context on one worker, shared by its units. Thread-safe. */
 public final class LoadPhase {

@@ -8,11 +8,11 @@ import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.ChunkWriter;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ReleaseFiles;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.ReleaseFiles;
 
 /** The units that write release files. The files are written under the unit's temporary directory. */
 final class ReleaseFileWriter {

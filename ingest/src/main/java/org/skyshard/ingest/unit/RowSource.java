@@ -7,7 +7,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.ChunkWriter;
+import org.skyshard.storage.release.ChunkWriter;
 
 /** Where a worker gets the rows of a release's files. One instance serves one unit. */
 interface RowSource {

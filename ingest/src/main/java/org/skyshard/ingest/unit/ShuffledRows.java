@@ -12,7 +12,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.ExecutionContext;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.spill.SpillFile;
@@ -23,8 +23,8 @@ import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.plan.SortKey;
-import org.skyshard.storage.ChunkWriter;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.IdKeys;
 
 /** The rows of input files, as the earlier phases have shuffled them. */
 record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSource {

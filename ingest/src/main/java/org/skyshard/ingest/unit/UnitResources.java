@@ -11,8 +11,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.executor.ExecutionContext;
-import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.api.MemoryBudget;
 
 /** The memory and the temporary directory of one running unit. Interrupting its thread cancels it. */
 final class UnitResources implements ExecutionContext, AutoCloseable {

@@ -13,18 +13,17 @@ import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.executor.MemoryBudget;
-import org.skyshard.ingest.InputSplits;
-import org.skyshard.ingest.Peers;
+import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.ingest.shuffle.UnitStore;
-import org.skyshard.storage.ChunkWriter;
-import org.skyshard.storage.ReleaseFiles;
-import org.skyshard.storage.StoredFile;
+import org.skyshard.storage.release.ChunkWriter;
+import org.skyshard.storage.release.ReleaseFiles;
+import org.skyshard.storage.release.StoredFile;
 
 /**
  * Runs units on a worker. A unit's output depends only on its request and context, so any attempt can replace any other.

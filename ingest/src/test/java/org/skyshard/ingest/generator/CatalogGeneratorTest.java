@@ -27,8 +27,8 @@ import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.partition.ChunkPlanner;
 import org.skyshard.ingest.proto.DenseRegion;
 import org.skyshard.ingest.proto.GeneratorOptions;
-import org.skyshard.storage.IdKeys;
-import org.skyshard.storage.RowLocation;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.RowLocation;
 
 class CatalogGeneratorTest {
     private static final double MARGIN = 0.5;

@@ -17,10 +17,10 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.ingest.InputSplits;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.ColumnTypes;
 import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.unit.InputSplits;
 
 class ManifestTest {
     private static final String VALID = """

@@ -20,10 +20,9 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.executor.MemoryBudget;
-import org.skyshard.ingest.InputSplits;
+import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.reader.ColumnTypes;
-import org.skyshard.storage.TableEntries;
+import org.skyshard.storage.release.TableEntries;
 
 class ChildSorterTest {
     private static final int PARENT_COUNT = 300;

@@ -19,7 +19,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.executor.MemoryBudget;
+import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.proto.Block;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.PhaseKey;

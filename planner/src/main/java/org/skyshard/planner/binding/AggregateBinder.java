@@ -27,6 +27,8 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds calls of aggregate functions, with DISTINCT, WITHIN GROUP and FILTER. */
 final class AggregateBinder {

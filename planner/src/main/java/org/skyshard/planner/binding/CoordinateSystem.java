@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.planner.typing.InvalidCallException;
 
 /** The frame of a geometry's coordinates, and how it is known. */
 public record CoordinateSystem(SkyFrame frame, Origin origin) {

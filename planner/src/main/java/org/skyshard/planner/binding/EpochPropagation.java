@@ -7,6 +7,8 @@ import java.util.List;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
 
 /** Propagates a position to another epoch under uniform space motion, without light-time effects. */
 final class EpochPropagation {

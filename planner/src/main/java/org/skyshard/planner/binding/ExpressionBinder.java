@@ -21,6 +21,9 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.Literals;
 
 /** Binds the expressions of one scope. The result is not simplified, so that it can be matched with grouping keys. */
 final class ExpressionBinder {

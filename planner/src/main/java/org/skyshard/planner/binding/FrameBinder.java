@@ -14,6 +14,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
 
 /** Binds window frames. */
 final class FrameBinder {

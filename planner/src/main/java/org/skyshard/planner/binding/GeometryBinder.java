@@ -35,6 +35,8 @@ import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds ADQL's geometry constructors and the functions of geometries. */
 final class GeometryBinder {

@@ -26,6 +26,8 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds GROUP BY, with ROLLUP, CUBE and GROUPING SETS, and builds the aggregation of one SELECT. */
 final class GroupingBinder {

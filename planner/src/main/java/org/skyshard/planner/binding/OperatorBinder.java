@@ -32,6 +32,11 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Intervals;
+import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.Literals;
+import org.skyshard.planner.typing.TimestampFunctions;
 
 /** Binds the expressions that have a syntax of their own: operators, CASE, CAST and subqueries. */
 final class OperatorBinder {

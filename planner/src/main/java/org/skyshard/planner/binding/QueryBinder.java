@@ -13,7 +13,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.skyshard.planner.PlanningContext;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -24,6 +24,8 @@ import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Literals;
 
 /** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
 public final class QueryBinder {

@@ -11,6 +11,8 @@ import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.Literals;
 
 /** Binds TABLESAMPLE as a filter on the row ID, from which the physical planner derives a pruning constraint. */
 final class SampleBinder {

@@ -14,6 +14,9 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Intervals;
+import org.skyshard.planner.typing.TimestampFunctions;
 
 /** The named scalar functions other than geometry and RAND. */
 final class ScalarFunctions {

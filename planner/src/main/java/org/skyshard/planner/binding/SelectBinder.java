@@ -21,6 +21,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Literals;
 
 /** Binds one SELECT, with its ORDER BY and row limits. */
 final class SelectBinder {

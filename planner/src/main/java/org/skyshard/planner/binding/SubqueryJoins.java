@@ -23,6 +23,7 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
+import org.skyshard.planner.typing.Coercions;
 
 /** Turns subqueries into joins with a builder's relation. The rewrites hold whether or not a subquery is correlated. */
 final class SubqueryJoins {

@@ -25,7 +25,7 @@ import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.plan.PlanTypes;
-import org.skyshard.planner.PlanningContext;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.syntax.SqlErrors;

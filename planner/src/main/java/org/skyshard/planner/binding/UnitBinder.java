@@ -10,6 +10,10 @@ import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.Literals;
+import org.skyshard.planner.typing.Unit;
 
 /** Binds ADQL's IN_UNIT, for which it derives the unit of an expression from the units of its columns. */
 final class UnitBinder {

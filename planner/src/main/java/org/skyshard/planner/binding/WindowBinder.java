@@ -26,6 +26,9 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.Literals;
 
 /** Binds calls of window functions, and adds the operators that compute them. */
 final class WindowBinder {

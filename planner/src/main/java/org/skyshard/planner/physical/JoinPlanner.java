@@ -10,7 +10,7 @@ import org.skyshard.plan.CellExpand;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;

@@ -10,8 +10,8 @@ import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.UnionAll;
-import org.skyshard.planner.PlannerOptions;
-import org.skyshard.planner.PlanningContext;
+import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.scalar.Column;
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.ColumnOrigin;

@@ -15,7 +15,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.Estimator;

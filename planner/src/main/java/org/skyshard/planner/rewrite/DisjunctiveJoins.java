@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Failures;

@@ -10,7 +10,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.DistanceCondition;

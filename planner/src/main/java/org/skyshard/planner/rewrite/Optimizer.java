@@ -3,7 +3,7 @@ package org.skyshard.planner.rewrite;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Relation;

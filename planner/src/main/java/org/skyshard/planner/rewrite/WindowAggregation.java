@@ -3,7 +3,7 @@ package org.skyshard.planner.rewrite;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.skyshard.plan.WindowCalls;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.Determinism;

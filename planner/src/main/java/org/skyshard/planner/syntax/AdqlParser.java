@@ -19,7 +19,7 @@ import org.apache.calcite.sql.parser.impl.SqlParserImpl;
 import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
 import org.apache.calcite.sql.parser.impl.Token;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
-import org.skyshard.planner.PlannedQuery;
+import org.skyshard.planner.api.PlannedQuery;
 
 /**
  * Parses ADQL with Calcite's lexer and parser, with a {@link TokenAdapter} between them, and caches the syntax trees by

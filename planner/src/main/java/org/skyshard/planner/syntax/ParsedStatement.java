@@ -8,7 +8,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.planner.PlannedQuery;
+import org.skyshard.planner.api.PlannedQuery;
 
 /**
  * A parsed query.

@@ -5,6 +5,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /** Decodes bit-packed BOOLEAN values, 32 rows at a time. */
 final class BooleanDecoder extends ColumnDecoder {

@@ -8,6 +8,8 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
+import org.skyshard.storage.parquet.encoding.PageEntry;
 
 /**
  * Decodes strings. Rows of one dictionary-encoded column chunk share its dictionary object, so that consumers can cache

@@ -32,6 +32,14 @@ import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.parquet.ColumnValues.WordRange;
+import org.skyshard.storage.parquet.encoding.ByteSink;
+import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.DeltaEncoding;
+import org.skyshard.storage.parquet.encoding.HybridEncoding;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
+import org.skyshard.storage.parquet.encoding.PageEntry;
+import org.skyshard.storage.parquet.encoding.SplitPageEncoder;
+import org.skyshard.storage.parquet.encoding.WordDictionary;
 
 /** Chooses the encoding of each column chunk and writes its pages. Reusable, by one thread. */
 final class ColumnChunkWriter {

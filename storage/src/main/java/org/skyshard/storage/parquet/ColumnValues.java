@@ -13,6 +13,8 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.encoding.ByteSink;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * One column of a row group, for the encoders, which handle every value as a 64-bit <em>word</em>: an integer itself, the

@@ -4,6 +4,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /** Decodes 16-byte big-endian integers. */
 final class DecimalDecoder extends ColumnDecoder {

@@ -9,6 +9,9 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
+import org.skyshard.storage.parquet.encoding.DecodeKernels;
+import org.skyshard.storage.parquet.encoding.DictionaryKernels;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /** Decodes values of 4 or 8 bytes. It works on their bits, on a little-endian processor, until the final copy. */
 final class NumberDecoder extends ColumnDecoder {

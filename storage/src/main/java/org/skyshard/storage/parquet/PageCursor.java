@@ -5,6 +5,12 @@ import java.util.Objects;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.encoding.DeltaEncoding;
+import org.skyshard.storage.parquet.encoding.HybridEncoding;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
+import org.skyshard.storage.parquet.encoding.PageEntry;
+import org.skyshard.storage.parquet.encoding.SplitPageDecoder;
 
 /**
  * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available either as

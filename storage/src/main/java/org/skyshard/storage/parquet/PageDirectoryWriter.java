@@ -9,8 +9,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.storage.ColumnSummary;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
+import org.skyshard.storage.parquet.directory.DirectoryBlock;
+import org.skyshard.storage.parquet.directory.DirectoryRoot;
+import org.skyshard.storage.parquet.directory.DirectoryShape;
+import org.skyshard.storage.parquet.encoding.ByteSink;
+import org.skyshard.storage.parquet.encoding.PageEntry;
+import org.skyshard.storage.proto.ColumnSummary;
 
 /** Derives a file's page directory and column summaries from the column chunks of each of its row groups. */
 record PageDirectoryWriter(List<ColumnSchema> columns, int pageRowCount, List<List<WrittenChunk>> rowGroups) {

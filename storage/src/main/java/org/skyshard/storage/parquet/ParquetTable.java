@@ -8,6 +8,9 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
+import org.skyshard.storage.parquet.encoding.PageEntry;
 
 /**
  * The rows of one file. Every page is copied to its reader's buffer and checksummed there, so the bytes that are decoded

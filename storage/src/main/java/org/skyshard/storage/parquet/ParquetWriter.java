@@ -27,8 +27,11 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.storage.FileEntry;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
+import org.skyshard.storage.parquet.directory.DirectoryRoot;
+import org.skyshard.storage.parquet.encoding.ByteSink;
+import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.proto.FileEntry;
 
 /**
  * Streams batches as Parquet, buffering one row group. It never closes the stream, and without {@link

@@ -11,7 +11,10 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.storage.parquet.PageDirectory.Extent;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
+import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * The rows of a file, read from its row-major copy. The readers share the records of the range that was last requested,

@@ -16,6 +16,10 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.directory.DirectoryBlock;
+import org.skyshard.storage.parquet.encoding.ByteSink;
+import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * Writes the row-major copy of a table, which {@link RowCopy} reads. A <em>record</em> is a row's CRC-32C, a bitmap of its

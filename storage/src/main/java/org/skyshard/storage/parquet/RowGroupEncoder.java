@@ -12,6 +12,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.storage.parquet.encoding.ByteSink;
 
 /**
  * Encodes consecutive columns of a row group in memory, for {@link ParquetAssembler}, so that several threads can work

@@ -17,6 +17,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.encoding.Checksums;
 
 /**
  * Collects the parts of a row group that exceeds the writer's memory in a temporary file, and returns it column by column.

@@ -2,6 +2,7 @@ package org.skyshard.storage.parquet;
 
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * A verified record of the row copy.

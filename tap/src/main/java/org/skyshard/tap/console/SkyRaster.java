@@ -4,7 +4,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.sky.Healpix;
-import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.protocol.ExampleGenerator;
 
 /**

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.skyshard.cluster.BackgroundTask;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 
 /**
  * Interrupts blocked request threads whose clients have disconnected. HTTP/1.1 gives no notice while a handler runs,

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.eclipse.jetty.http.HttpStatus;
-import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.Router;

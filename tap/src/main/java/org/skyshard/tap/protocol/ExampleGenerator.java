@@ -14,8 +14,8 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.coordinator.tapschema.AdqlIdentifiers;
-import org.skyshard.tap.PublishedReleases;
-import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.backend.PublishedReleases;
+import org.skyshard.tap.backend.TapBackend;
 
 /** Derives example queries from the current release's largest partitioned table and its densest chunk. */
 public final class ExampleGenerator {

@@ -14,7 +14,7 @@ import org.skyshard.common.client.ResultPartList;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
-import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;

@@ -5,7 +5,7 @@ import java.util.List;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
-import org.skyshard.tap.TapBackend;
+import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.XmlText;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;

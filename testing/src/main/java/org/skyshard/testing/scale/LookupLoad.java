@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
-import org.skyshard.storage.IdKeys;
+import org.skyshard.storage.release.IdKeys;
 
 /** Open-loop lookups through TAP: four by ID for each cone. Latency counts from the scheduled start. */
 final class LookupLoad implements AutoCloseable {

@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.skyshard.cli.cluster.LocalNode;
-import org.skyshard.cluster.BackgroundTask;
 import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.SkyshardException;
 

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.proto.FileReferenceMessage;
-import org.skyshard.coordinator.job.JobIds;
+import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;

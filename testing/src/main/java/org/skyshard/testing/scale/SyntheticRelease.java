@@ -7,13 +7,13 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.ingest.generator.HollisSchema;
-import org.skyshard.storage.ChunkEntry;
-import org.skyshard.storage.ChunkTableEntry;
-import org.skyshard.storage.FileEntry;
-import org.skyshard.storage.ManifestEntry;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.TableEntries;
-import org.skyshard.storage.TableEntry;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.proto.TableEntry;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.TableEntries;
 
 /** Publishes a release whose manifest and placement are real, and whose files do not exist. */
 final class SyntheticRelease {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.testing.fault.RepeatedWorkRun.Measurement;
 import org.skyshard.testing.fault.RepeatedWorkRun.Scenario;
 

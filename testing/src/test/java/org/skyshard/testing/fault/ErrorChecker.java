@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.node.NodeRole;
 
 /** Promises 2 and 5: a request fails only during a fault that excuses it, and only with an error that says so. */
 final class ErrorChecker {

@@ -1,7 +1,7 @@
 package org.skyshard.testing.fault;
 
 import java.util.List;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.node.NodeRole;
 
 /**
  * A fault, from its injection until its nodes were ready again.

@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.skyshard.cli.cluster.LocalNode;
 import org.skyshard.cluster.ClusterAdministration;
-import org.skyshard.cluster.Concurrency;
-import org.skyshard.cluster.NodeRole;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.testing.ProcessCluster;
 
 /**

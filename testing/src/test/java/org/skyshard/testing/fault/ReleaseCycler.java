@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
 import org.skyshard.cli.release.ReleaseClient;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;

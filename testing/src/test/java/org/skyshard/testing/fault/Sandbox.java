@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.skyshard.cli.Main;
 import org.skyshard.cli.cluster.LocalNode;
-import org.skyshard.cluster.Concurrency;
+import org.skyshard.cluster.concurrent.Concurrency;
 
 /** Faults that need the private mount and network namespaces of testing/tools/run-faults, and root. */
 final class Sandbox {

@@ -9,7 +9,7 @@ import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.InMemoryRelease;
 import org.skyshard.planner.PlanRunner;
 import org.skyshard.planner.Planner;
-import org.skyshard.planner.PlannerOptions;
+import org.skyshard.planner.api.PlannerOptions;
 
 /** The planner and executor without a cluster. Each query gets its own thresholds, slices, flushes and memory limit. */
 final class InProcessEngine implements FuzzEngine {

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.executor.Fragment;
 import org.skyshard.executor.Fragments;
-import org.skyshard.storage.ColumnCost;
-import org.skyshard.storage.ScanDemand;
+import org.skyshard.executor.api.Fragment;
+import org.skyshard.storage.scan.ColumnCost;
+import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.worker.schedule.Convoys;
 
 /**

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.partial.PartialWriter;
-import org.skyshard.executor.Fragment;
-import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.api.Fragment;
+import org.skyshard.executor.api.FragmentInstance;
 
 /**
  * The chunks that a scan is folding into its next partial result, with one fragment instance for each scan thread.

@@ -7,8 +7,8 @@ import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.FragmentInstance;
-import org.skyshard.storage.ChunkScan;
+import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.storage.scan.ChunkScan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

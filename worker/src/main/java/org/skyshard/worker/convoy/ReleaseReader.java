@@ -3,14 +3,14 @@ package org.skyshard.worker.convoy;
 import java.util.BitSet;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.storage.ChunkScan;
-import org.skyshard.storage.ColumnCost;
-import org.skyshard.storage.ReleaseManifest;
-import org.skyshard.storage.RowConstraint;
-import org.skyshard.storage.RowLocation;
-import org.skyshard.storage.ScanDemand;
-import org.skyshard.storage.ScanSizes;
-import org.skyshard.storage.ScanStore;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.scan.ChunkScan;
+import org.skyshard.storage.scan.ColumnCost;
+import org.skyshard.storage.scan.ScanDemand;
+import org.skyshard.storage.scan.ScanSizes;
+import org.skyshard.storage.scan.ScanStore;
 
 /** Opens scans of the chunks of one release's partitioned table and its children. Thread-safe. */
 record ReleaseReader(ScanStore store, ScanSizes sizes, ReleaseManifest manifest, String sliceTable) {

@@ -1,6 +1,6 @@
 package org.skyshard.worker.convoy;
 
-import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.api.FragmentInstance;
 
 /** The state into which one task executes the slices of a visit. Instance i belongs to scan thread i. */
 sealed interface Rider permits OpenPartial, PrefilterRun {

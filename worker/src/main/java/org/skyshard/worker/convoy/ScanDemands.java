@@ -8,8 +8,8 @@ import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
-import org.skyshard.storage.RowConstraint;
-import org.skyshard.storage.ScanDemand;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.scan.ScanDemand;
 
 /** Finds what a stage reads from each chunk. */
 public final class ScanDemands {

@@ -5,11 +5,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.task.RunningTask;
-import org.skyshard.executor.Fragment;
+import org.skyshard.executor.api.Fragment;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
-import org.skyshard.storage.ColumnCost;
-import org.skyshard.storage.ScanDemand;
+import org.skyshard.storage.scan.ColumnCost;
+import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.Convoys;
 

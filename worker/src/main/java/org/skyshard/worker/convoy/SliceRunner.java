@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.task.SliceTimer;
-import org.skyshard.executor.FragmentInstance;
 import org.skyshard.executor.Fragments;
-import org.skyshard.executor.SharedScan;
-import org.skyshard.storage.ChunkScan.ScanSegment;
-import org.skyshard.storage.ChunkScan.ScanSlice;
+import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.api.SharedScan;
+import org.skyshard.storage.scan.ChunkScan.ScanSegment;
+import org.skyshard.storage.scan.ChunkScan.ScanSlice;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.Segment;
 

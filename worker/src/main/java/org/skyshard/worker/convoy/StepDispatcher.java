@@ -12,7 +12,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.EssentialThreadError;
+import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.Step;

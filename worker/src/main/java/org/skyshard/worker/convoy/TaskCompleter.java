@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.executor.FragmentInstance;
+import org.skyshard.executor.api.FragmentInstance;
 
 /** Reports the outcome of each chunk to the query's owner. Each report consumes one reference to the task. */
 final class TaskCompleter {

@@ -1,8 +1,8 @@
 package org.skyshard.worker.convoy;
 
 import java.util.List;
-import org.skyshard.storage.ColumnCost;
-import org.skyshard.storage.ScanDemand;
+import org.skyshard.storage.scan.ColumnCost;
+import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ScanRequest;
 

@@ -8,10 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.executor.SharedScan;
-import org.skyshard.storage.ChunkScan;
-import org.skyshard.storage.ChunkScan.ScanSegment;
-import org.skyshard.storage.ScanDemand;
+import org.skyshard.executor.api.SharedScan;
+import org.skyshard.storage.scan.ChunkScan;
+import org.skyshard.storage.scan.ChunkScan.ScanSegment;
+import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.Visit;
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
-import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.scan.ColumnCost;
 
 /** The requests that may share visits, with the measured speed of those visits. */
 final class Convoy {

@@ -4,7 +4,7 @@ import com.google.common.math.Quantiles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.scan.ColumnCost;
 
 /**
  * Chooses a convoy's next chunk and its riders by the weight of the requests that the visit serves for each unit of time, as

@@ -1,6 +1,6 @@
 package org.skyshard.worker.schedule;
 
-import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.scan.ColumnCost;
 
 /** Predicts the time of reads from the throughput that recent reads had while any was running. */
 final class DiskModel {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.scan.ColumnCost;
 
 /** Weighted requests and the union of their columns, from which the policy removes one column after another. */
 final class RiderSet {

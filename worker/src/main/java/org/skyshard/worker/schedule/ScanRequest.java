@@ -2,7 +2,7 @@ package org.skyshard.worker.schedule;
 
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.storage.ColumnCost;
+import org.skyshard.storage.scan.ColumnCost;
 
 /** One scan's need for some columns of some chunks. Only {@link ScanSchedule} changes it. */
 public class ScanRequest {

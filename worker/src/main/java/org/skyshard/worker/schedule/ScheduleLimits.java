@@ -1,6 +1,6 @@
 package org.skyshard.worker.schedule;
 
-import org.skyshard.storage.ScanSizes;
+import org.skyshard.storage.scan.ScanSizes;
 
 /**
  * The resources that a {@link ScanSchedule} divides.

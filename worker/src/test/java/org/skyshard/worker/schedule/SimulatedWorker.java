@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.storage.ColumnCost;
-import org.skyshard.storage.ScanSizes;
+import org.skyshard.storage.scan.ColumnCost;
+import org.skyshard.storage.scan.ScanSizes;
 
 /** Runs a schedule's steps on two simulated cores and a disk of 125 MiB/s and 3,000 reads per second, and checks their order. */
 final class SimulatedWorker {

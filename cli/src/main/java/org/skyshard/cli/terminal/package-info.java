@@ -1,0 +1,2 @@
+/** Console output, logging and argument conversion that all commands share. */
+package org.skyshard.cli.terminal;

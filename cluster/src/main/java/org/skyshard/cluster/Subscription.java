@@ -1,8 +1,0 @@
-package org.skyshard.cluster;
-
-/** A registered listener, watch or ephemeral entry. Closing removes it, and is idempotent. */
-@FunctionalInterface
-public interface Subscription extends AutoCloseable {
-    @Override
-    void close();
-}

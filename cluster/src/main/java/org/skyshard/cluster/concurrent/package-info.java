@@ -1,0 +1,2 @@
+/** Background tasks and thread utilities. */
+package org.skyshard.cluster.concurrent;

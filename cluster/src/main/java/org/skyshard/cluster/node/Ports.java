@@ -1,0 +1,79 @@
+package org.skyshard.cluster.node;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/**
+ * Finds loopback ports for local clusters. A port is unbound until its node has started, and while that node restarts.
+ * So that concurrent processes do not choose the same one, each takes its ports from a block of its own, which it
+ * reserves by listening on the block's first port until it exits. Thread-safe.
+ */
+public final class Ports {
+    /** Below the ephemeral range, so that no outgoing connection takes a port while its node is restarting. */
+    private static final int MIN_PORT = 20_000;
+
+    private static final int MAX_PORT = 32_000;
+    private static final int BLOCK_PORT_COUNT = 120;
+    private static final int MAX_ATTEMPT_COUNT = 1000;
+
+    private static @Nullable ServerSocket reservation;
+    /** The offset in the block at which the next search starts, so that successive ranges do not overlap. */
+    private static int nextOffset;
+
+    private Ports() {}
+
+    /** Returns the first of {@code portCount} consecutive ports that are free now. */
+    public static synchronized int findFreeRange(int portCount) {
+        if (reservation == null) {
+            reservation = reserveBlock();
+            nextOffset = ThreadLocalRandom.current().nextInt(1, BLOCK_PORT_COUNT);
+        }
+        int blockStart = reservation.getLocalPort();
+        for (int step = 0; step < BLOCK_PORT_COUNT; step++) {
+            int offset = (nextOffset + step) % BLOCK_PORT_COUNT;
+            if (offset + portCount <= BLOCK_PORT_COUNT
+                    && IntStream.range(offset, offset + portCount).allMatch(index -> isFree(blockStart + index))) {
+                nextOffset = offset + portCount;
+                return blockStart + offset;
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "no " + portCount + " consecutive ports are free between " + blockStart + " and "
+                        + (blockStart + BLOCK_PORT_COUNT));
+    }
+
+    public static boolean isFree(int port) {
+        try (ServerSocket _ = bindPort(port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static ServerSocket reserveBlock() {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            int blockStart = MIN_PORT
+                    + BLOCK_PORT_COUNT * ThreadLocalRandom.current().nextInt((MAX_PORT - MIN_PORT) / BLOCK_PORT_COUNT);
+            try {
+                return bindPort(blockStart);
+            } catch (IOException _) {
+                // Another process has reserved this block.
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "all blocks of " + BLOCK_PORT_COUNT + " ports between " + MIN_PORT + " and " + MAX_PORT
+                        + " are reserved by other processes");
+    }
+
+    private static ServerSocket bindPort(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+}

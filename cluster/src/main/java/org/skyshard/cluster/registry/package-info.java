@@ -1,0 +1,2 @@
+/** Registers nodes in the metadata store, and reads the membership from it. */
+package org.skyshard.cluster.registry;

@@ -1,0 +1,149 @@
+package org.skyshard.cluster.replica;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
+
+/** Restores the missing and damaged files of a replica from peers, at the rate that both disks' schedulers allow. Thread-safe. */
+final class ReplicaFetcher {
+    private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ReleaseServices services;
+    private final Consumer<String> invalidationListener;
+    private final RateLimiter rateLimiter;
+
+    /** The source of each running transfer. Guarded by {@code this}. */
+    private final Multiset<String> activeSourceIds = HashMultiset.create();
+
+    ReplicaFetcher(ReleaseServices services, Consumer<String> invalidationListener) {
+        this.services = services;
+        this.invalidationListener = invalidationListener;
+        rateLimiter = RateLimiter.create((double) services.settings()
+                .findValue(NodeSettings.REPAIR_BYTES_PER_SECOND)
+                .orElse(Long.MAX_VALUE));
+    }
+
+    /**
+     * Checksums the suspect files and, while the replica is assigned, fetches those that are not intact.
+     *
+     * @param preferredIds the sources to try first, the one with the fewest running transfers before the others
+     * @param progressListener receives the size of each block that was read
+     * @throws SkyshardException CANCELLED if the replica is no longer assigned
+     */
+    void restoreReplica(
+            ReplicaInventory inventory, LocalReplica replica, List<String> preferredIds, IntConsumer progressListener) {
+        for (ReplicaFile file : replica.getFiles()) {
+            if (file.getState() == ReplicaFile.State.SUSPECT && file.verifyChecksum(IoClass.REPAIR, progressListener)) {
+                invalidationListener.accept(file.getInfo().name());
+            }
+        }
+        // One file without a source must not block the others: each replica may have lost a different file.
+        SkyshardException lastFailure = null;
+        for (ReplicaFile file : replica.getFiles()) {
+            try {
+                if (!file.isVerified() && replica.isAssigned()) {
+                    fetchFile(
+                            file.getInfo(),
+                            preferredIds,
+                            inventory.iterateSources(replica.getUnit()),
+                            byteCount -> throttleBlock(replica, byteCount, progressListener));
+                    invalidationListener.accept(file.getInfo().name());
+                    file.markVerified();
+                }
+            } catch (SkyshardException failure) {
+                if (failure.getCode() == ErrorCode.CANCELLED) {
+                    throw failure;
+                }
+                lastFailure = failure;
+            }
+        }
+        if (lastFailure != null) {
+            throw lastFailure;
+        }
+    }
+
+    private void fetchFile(
+            FileInfo file, List<String> preferredIds, Iterator<NodeInfo> otherSources, IntConsumer throttle) {
+        if (services.files().getRepairBytes() < file.sizeBytes()) {
+            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk has no space for " + file.name());
+        }
+        List<NodeInfo> candidates = Lists.newArrayList(services.iteratePeers(preferredIds.stream()));
+        Collections.shuffle(candidates);
+        Iterator<NodeInfo> fallbacks = Iterators.filter(otherSources, source -> !preferredIds.contains(source.id()));
+        String lastFailure = "";
+        while (!candidates.isEmpty() || fallbacks.hasNext()) {
+            NodeInfo source = acquireSource(candidates.isEmpty() ? List.of(fallbacks.next()) : candidates);
+            candidates.remove(source);
+            try {
+                services.fetcher().copyFromSource(file, source, IoClass.REPAIR, throttle);
+                services.counters().getCounter("repaired_files").increment();
+                services.counters().getCounter("repaired_bytes").add(file.sizeBytes());
+                return;
+            } catch (SkyshardException failure) {
+                if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+                    throw failure;
+                }
+                if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+                    reportDamage(source, file);
+                }
+                lastFailure = " (" + source.id() + ": " + failure.getMessage() + ")";
+            } finally {
+                releaseSource(source);
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE, "no live node has an intact replica of " + file.name() + lastFailure);
+    }
+
+    private synchronized NodeInfo acquireSource(List<NodeInfo> candidates) {
+        NodeInfo source =
+                Collections.min(candidates, Comparator.comparingInt(node -> activeSourceIds.count(node.id())));
+        activeSourceIds.add(source.id());
+        return source;
+    }
+
+    private synchronized void releaseSource(NodeInfo source) {
+        activeSourceIds.remove(source.id());
+    }
+
+    private void reportDamage(NodeInfo source, FileInfo file) {
+        try {
+            var _ = services.createReplicaStub(source)
+                    .withDeadlineAfter(REPORT_TIMEOUT)
+                    .reportDamagedFile(file.toMessage());
+        } catch (StatusRuntimeException _) {
+            // The source's scrub finds the damage instead.
+        }
+    }
+
+    /** Waits in short steps, so that a low rate limit neither delays a cancellation nor looks like a stall. */
+    private void throttleBlock(LocalReplica replica, int byteCount, IntConsumer progressListener) {
+        int stepBytes = (int) Math.max(1, rateLimiter.getRate() * CANCELLATION_CHECK_INTERVAL.toMillis() / 1000);
+        for (int remainingBytes = byteCount; remainingBytes > 0; remainingBytes -= stepBytes) {
+            rateLimiter.acquire(Math.min(remainingBytes, stepBytes));
+            progressListener.accept(Math.min(remainingBytes, stepBytes));
+            if (!replica.isAssigned() || Thread.currentThread().isInterrupted()) {
+                throw new SkyshardException(
+                        ErrorCode.CANCELLED, "the copy of unit " + replica.getUnit() + " was cancelled");
+            }
+        }
+    }
+}

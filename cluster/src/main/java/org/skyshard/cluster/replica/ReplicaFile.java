@@ -1,0 +1,75 @@
+package org.skyshard.cluster.replica;
+
+import java.util.function.IntConsumer;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.io.IoClass;
+
+/** One file of a replica on this worker, and what is known of its contents. Thread-safe. */
+final class ReplicaFile {
+    enum State {
+        /** It matched its checksum when it was stored, still has its size, and has failed no read since. */
+        VERIFIED,
+        /** It failed a read or was not stored by this process, and awaits a comparison with its checksum. */
+        SUSPECT,
+        DAMAGED,
+        /** It is absent or has the wrong size. */
+        MISSING
+    }
+
+    private final LocalFileStore store;
+    private final FileInfo info;
+    private volatile State state;
+
+    ReplicaFile(LocalFileStore store, FileInfo info) {
+        this.store = store;
+        this.info = info;
+        state = store.hasExpectedSize(info) ? State.VERIFIED : State.MISSING;
+    }
+
+    FileInfo getInfo() {
+        return info;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    boolean isVerified() {
+        return state == State.VERIFIED;
+    }
+
+    synchronized void checkSize() {
+        if (!store.hasExpectedSize(info)) {
+            state = State.MISSING;
+        } else if (state == State.MISSING) {
+            state = State.SUSPECT;
+        }
+    }
+
+    /** Reads the whole file, and returns whether it matches its checksum. */
+    boolean verifyChecksum(IoClass ioClass, IntConsumer throttle) {
+        State previous = state;
+        boolean intact = store.isIntact(info, ioClass, throttle);
+        synchronized (this) {
+            // Otherwise the file was replaced or reported during the read.
+            if (state == previous) {
+                state = intact ? State.VERIFIED : State.DAMAGED;
+            }
+        }
+        return intact;
+    }
+
+    /** Returns whether the file counted as verified. */
+    synchronized boolean markSuspect() {
+        boolean wasVerified = isVerified();
+        if (wasVerified) {
+            state = State.SUSPECT;
+        }
+        return wasVerified;
+    }
+
+    synchronized void markVerified() {
+        state = State.VERIFIED;
+    }
+}

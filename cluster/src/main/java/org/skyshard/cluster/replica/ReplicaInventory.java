@@ -1,0 +1,169 @@
+package org.skyshard.cluster.replica;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.placement.ReplicaMoves;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.VerifiedReplicas;
+import org.skyshard.cluster.release.CatalogFiles;
+import org.skyshard.cluster.release.CatalogSnapshot;
+import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
+
+/** The replicas of one release that this worker stores or must store. Thread-safe; only changes wait for the disk. */
+final class ReplicaInventory {
+    private final ReleaseServices services;
+    private final CatalogFiles catalogFiles;
+    private final ReleaseManifest manifest;
+    private final Map<Integer, LocalReplica> replicasByUnit = new ConcurrentSkipListMap<>();
+    private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
+    private volatile ReleaseRecord release;
+    private volatile ReplicaMoves moves;
+
+    ReplicaInventory(ReleaseServices services, CatalogFiles catalogFiles, ReleaseRecord release) {
+        this.services = services;
+        this.catalogFiles = catalogFiles;
+        this.release = release;
+        manifest = catalogFiles.loadManifest(release);
+        moves = catalogFiles.loadMoves(release);
+        assignUnits();
+    }
+
+    void updatePlacements(ReleaseRecord latest) {
+        if (!CatalogSnapshot.haveSamePlacements(release, latest)) {
+            moves = catalogFiles.loadMoves(latest);
+            release = latest;
+            assignUnits();
+        }
+    }
+
+    String getManifestHash() {
+        return manifest.getHash();
+    }
+
+    ReplicaMoves getMoves() {
+        return moves;
+    }
+
+    /** Returns the assigned and the surplus replicas, by ascending unit. */
+    Collection<LocalReplica> getReplicas() {
+        return replicasByUnit.values();
+    }
+
+    Optional<LocalReplica> findReplica(int unit) {
+        return Optional.ofNullable(replicasByUnit.get(unit));
+    }
+
+    Optional<ReplicaFile> findFile(String name) {
+        return Optional.ofNullable(filesByName.get(name));
+    }
+
+    Stream<ReplicaFile> streamAssignedFiles() {
+        return getReplicas().stream().filter(LocalReplica::isAssigned).flatMap(replica -> replica.getFiles().stream());
+    }
+
+    /** Detects files that were deleted or truncated. */
+    void checkFileSizes() {
+        filesByName.values().forEach(ReplicaFile::checkSize);
+    }
+
+    VerifiedReplicas describeReplicas() {
+        VerifiedReplicas.Builder verified = VerifiedReplicas.newBuilder().setManifestHash(getManifestHash());
+        for (LocalReplica replica : getReplicas()) {
+            if (replica.getUnit() == LocalReplica.REPLICATED_TABLES) {
+                verified.setLacksReplicatedTables(!replica.isVerified());
+            } else if (replica.isVerified() && replica.isAssigned()) {
+                verified.addAssignedUnits(replica.getUnit());
+            } else if (replica.isVerified()) {
+                verified.addSurplusUnits(replica.getUnit());
+            }
+        }
+        return verified.build();
+    }
+
+    /** Returns the other workers that either placement assigns the unit to. */
+    List<String> listPeerIds(int unit) {
+        // The first replica serves the unit's scans, so the others are asked before it.
+        return Stream.concat(moves.current().getReplicas(unit).reversed().stream(), moves.listReceivers(unit).stream())
+                .filter(id -> !id.equals(services.localNode().id()))
+                .toList();
+    }
+
+    /** Returns the registered nodes that should hold the unit. */
+    Iterator<NodeInfo> iterateSources(int unit) {
+        return unit == LocalReplica.REPLICATED_TABLES
+                ? services.iterateSharedFileSources(release.getManifest().getHolderIdsList())
+                : services.iteratePeers(listPeerIds(unit).stream());
+    }
+
+    /**
+     * Deletes the files that are not in the manifest, which the load left behind, and adds the units that are stored
+     * here but assigned to other workers.
+     */
+    void sweepDirectory() {
+        Set<String> unassignedNames = new HashSet<>();
+        collectUnassignedNames(release.getDirectory(), unassignedNames);
+        for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
+            if (unassignedNames.removeAll(
+                    manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
+                addReplica(unit).setAssigned(false);
+            }
+        }
+        unassignedNames.forEach(services.files()::deleteByPrefix);
+    }
+
+    /** Deletes a replica, unless it has been assigned here again. */
+    synchronized void deleteSurplusReplica(LocalReplica replica, Consumer<String> deletionListener) {
+        if (!replica.isAssigned() && replicasByUnit.remove(replica.getUnit(), replica)) {
+            for (ReplicaFile file : replica.getFiles()) {
+                String name = file.getInfo().name();
+                filesByName.remove(name);
+                services.files().deleteByPrefix(name);
+                deletionListener.accept(name);
+            }
+        }
+    }
+
+    private synchronized void assignUnits() {
+        Set<Integer> assignedUnits = Sets.newHashSet(LocalReplica.REPLICATED_TABLES);
+        assignedUnits.addAll(
+                Ints.asList(moves.current().findUnits(services.localNode().id())));
+        assignedUnits.addAll(
+                Ints.asList(moves.target().findUnits(services.localNode().id())));
+        assignedUnits.stream().filter(unit -> !replicasByUnit.containsKey(unit)).forEach(this::addReplica);
+        getReplicas().forEach(replica -> replica.setAssigned(assignedUnits.contains(replica.getUnit())));
+    }
+
+    private LocalReplica addReplica(int unit) {
+        LocalReplica replica = new LocalReplica(services.files(), manifest, unit);
+        replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
+        replicasByUnit.put(unit, replica);
+        return replica;
+    }
+
+    /** Tolerates directories that disappear, because the load deletes its temporary files at the same time. */
+    private void collectUnassignedNames(String directory, Set<String> names) {
+        for (String child : services.files().listDirectory(directory)) {
+            String name = directory + "/" + child;
+            if (!services.files().containsFile(name)) {
+                collectUnassignedNames(name, names);
+            } else if (!filesByName.containsKey(name) && !CatalogFiles.isCatalogFile(release, name)) {
+                names.add(name);
+            }
+        }
+    }
+}

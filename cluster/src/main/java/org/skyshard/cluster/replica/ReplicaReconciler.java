@@ -1,0 +1,240 @@
+package org.skyshard.cluster.replica;
+
+import com.google.common.hash.Hashing;
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.release.CatalogFiles;
+import org.skyshard.cluster.release.CatalogSnapshot;
+import org.skyshard.cluster.release.CatalogStore;
+import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's {@link WorkerReleases}. One thread follows the catalog: it deletes dropped releases, keeps a {@link
+ * ReplicaInventory} of each other release, and passes the missing and damaged replicas to the {@link CopyScheduler}.
+ */
+public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration FULL_PASS_INTERVAL = Duration.ofSeconds(30);
+
+    private final ReleaseServices services;
+    private final CatalogStore store;
+    private final CatalogFiles catalogFiles;
+    private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> invalidationListeners = new CopyOnWriteArrayList<>();
+    private final BackgroundTask task = new BackgroundTask("replica-reconciler", RETRY_INTERVAL, this::runPass);
+    private final CopyScheduler copies;
+    private final ReplicaScrubber scrubber;
+    private final SurplusReplicaDeleter deleter;
+    private final Subscription watch;
+    private final AtomicLong catalogChangeCount = new AtomicLong();
+
+    /** The value of {@link #catalogChangeCount} that all inventories reflect. Guarded by {@code this}. */
+    private long loadedChangeCount = -1;
+
+    private volatile CatalogSnapshot snapshot;
+    private volatile boolean firstPassFinished;
+    private long nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
+
+    public ReplicaReconciler(ReleaseServices services) {
+        this.services = services;
+        store = new CatalogStore(services.metadata());
+        catalogFiles = new CatalogFiles(services);
+        copies = new CopyScheduler(services, new ReplicaFetcher(services, this::invalidateFile));
+        snapshot = store.readCatalog();
+        services.counters().registerGauge("replica_files_missing", this::countMissingFiles);
+        watch = services.metadata().watchSubtree(CatalogStore.CATALOG_PATH, _ -> {
+            catalogChangeCount.incrementAndGet();
+            task.requestRun();
+        });
+        scrubber = new ReplicaScrubber(
+                services,
+                () -> streamAssignedFiles()
+                        .filter(ReplicaFile::isVerified)
+                        .map(ReplicaFile::getInfo)
+                        .toList(),
+                this::recordDamage);
+        deleter = new SurplusReplicaDeleter(services, inventoriesByHash.values(), copies, this::invalidateFile);
+        task.start();
+        task.requestRun();
+    }
+
+    /** Waits until the inventory was compared with the catalog and repaired. A longer repair continues afterwards. */
+    public void awaitFirstPass(Duration timeout) {
+        if (!Concurrency.waitUntil(() -> firstPassFinished && copies.isIdle(), timeout)) {
+            LOG.info("{} files are still being restored", countMissingFiles());
+        }
+    }
+
+    public BindableService createService() {
+        return new ReplicaService(services, catalogFiles, this);
+    }
+
+    public boolean isDraining(String workerId) {
+        return snapshot.catalog().getDrainingWorkerIdsList().contains(workerId);
+    }
+
+    @Override
+    public ReleaseManifest getManifest(String manifestHash) {
+        ReleaseManifest cached = catalogFiles.findCachedManifest(manifestHash);
+        if (cached != null) {
+            return cached;
+        }
+        return catalogFiles.loadManifest(snapshot.findByHash(manifestHash)
+                .or(() -> store.readLatestCatalog().findByHash(manifestHash))
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "the release with manifest hash " + manifestHash + " was dropped")));
+    }
+
+    @Override
+    public void reportDamagedFile(String manifestHash, String fileName) {
+        recordDamage(fileName);
+    }
+
+    @Override
+    public Subscription addInvalidationListener(Consumer<String> listener) {
+        invalidationListeners.add(listener);
+        return () -> invalidationListeners.remove(listener);
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+        scrubber.close();
+        deleter.close();
+        task.close();
+        copies.close();
+    }
+
+    ReplicaStatus reportStatus(ReplicaStatusRequest request) {
+        if (request.getRefresh()) {
+            loadCatalogChanges();
+            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
+            task.requestRun();
+        }
+        if (request.hasCopyHints() && copies.updateHints(request.getCopyHints())) {
+            task.requestRun();
+        }
+        ReplicaStatus.Builder status = ReplicaStatus.newBuilder();
+        inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
+        long fingerprint = Hashing.farmHashFingerprint64()
+                .hashBytes(status.build().toByteArray())
+                .asLong();
+        if (fingerprint == request.getKnownFingerprint()) {
+            status.clearReleases();
+        }
+        return status.setFingerprint(fingerprint)
+                .setAvailableBytes(services.files().getRepairBytes())
+                .setHasPendingCopies(copies.hasPendingCopies())
+                .setCopiedBytes(copies.getCopiedBytes())
+                .build();
+    }
+
+    Optional<ReplicaInventory> findInventory(String manifestHash) {
+        return Optional.ofNullable(inventoriesByHash.get(manifestHash));
+    }
+
+    /** The file does not count as verified until it has been checksummed or replaced. */
+    void recordDamage(String fileName) {
+        if (findFile(fileName).map(ReplicaFile::markSuspect).orElse(false)) {
+            task.requestRun();
+        }
+    }
+
+    void recordRepair(String fileName) {
+        invalidateFile(fileName);
+        findFile(fileName).ifPresent(ReplicaFile::markVerified);
+    }
+
+    private Optional<ReplicaFile> findFile(String name) {
+        return inventoriesByHash.values().stream()
+                .flatMap(inventory -> inventory.findFile(name).stream())
+                .findAny();
+    }
+
+    private Stream<ReplicaFile> streamAssignedFiles() {
+        return inventoriesByHash.values().stream().flatMap(ReplicaInventory::streamAssignedFiles);
+    }
+
+    private long countMissingFiles() {
+        return streamAssignedFiles().filter(file -> !file.isVerified()).count();
+    }
+
+    private void invalidateFile(String name) {
+        invalidationListeners.forEach(listener -> listener.accept(name));
+    }
+
+    private void runPass() {
+        if (System.nanoTime() - nextFullPassNanos >= 0) {
+            nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
+            catalogChangeCount.incrementAndGet();
+            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
+        }
+        try {
+            loadCatalogChanges();
+        } finally {
+            copies.scheduleCopies(inventoriesByHash.values());
+            firstPassFinished = true;
+        }
+    }
+
+    private synchronized void loadCatalogChanges() {
+        long changeCount = catalogChangeCount.get();
+        if (changeCount == loadedChangeCount) {
+            return;
+        }
+        CatalogSnapshot latest = store.readCatalog();
+        snapshot = latest;
+        for (ReplicaInventory inventory : List.copyOf(inventoriesByHash.values())) {
+            if (latest.findByHash(inventory.getManifestHash()).isEmpty()) {
+                inventoriesByHash.remove(inventory.getManifestHash());
+                // Cancels the running copies.
+                inventory.getReplicas().forEach(replica -> replica.setAssigned(false));
+            }
+        }
+        catalogFiles.evictUnreferenced(latest);
+        store.deleteDroppedDirectories(latest, services.files()).forEach(this::invalidateFile);
+        boolean complete = true;
+        for (ReleaseRecord release : latest.listCompleteReleases()) {
+            complete &= updateInventory(release);
+        }
+        if (complete) {
+            loadedChangeCount = changeCount;
+        }
+    }
+
+    private boolean updateInventory(ReleaseRecord release) {
+        try {
+            ReplicaInventory inventory = inventoriesByHash.get(release.getManifestHash());
+            if (inventory == null) {
+                inventory = new ReplicaInventory(services, catalogFiles, release);
+                inventory.sweepDirectory();
+                inventoriesByHash.put(release.getManifestHash(), inventory);
+            }
+            inventory.updatePlacements(release);
+            return true;
+        } catch (SkyshardException failure) {
+            LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());
+            return false;
+        }
+    }
+}

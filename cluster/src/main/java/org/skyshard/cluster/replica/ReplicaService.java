@@ -1,0 +1,164 @@
+package org.skyshard.cluster.replica;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.ReplicaServiceGrpc;
+import org.skyshard.cluster.proto.ReplicaStatus;
+import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.proto.VerifyReplicasResponse;
+import org.skyshard.cluster.proto.VerifyUnitRequest;
+import org.skyshard.cluster.release.CatalogFiles;
+import org.skyshard.cluster.release.CatalogSnapshot;
+import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
+
+/** Answers other nodes' questions about a worker's replicas. */
+final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
+    private static final int MAX_REPORTED_LINES = 100;
+    private static final int VERIFICATION_THREADS =
+            Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
+    private static final int MAX_REMEMBERED_LOADS = 4;
+
+    private final ReleaseServices services;
+    private final CatalogFiles catalogFiles;
+    private final ReplicaReconciler reconciler;
+
+    /** A new worker is asked by hundreds of donors at once; their requests wait here without a thread. */
+    private final Executor checksumExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("unit-verifier").factory());
+
+    /** The files that an attempt to stage a release has checksummed and synced, so that the next attempt reads none again. */
+    private final LoadingCache<String, Set<FileInfo>> durableFilesByLoad =
+            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_LOADS).build(_ -> ConcurrentHashMap.newKeySet());
+
+    ReplicaService(ReleaseServices services, CatalogFiles catalogFiles, ReplicaReconciler reconciler) {
+        this.services = services;
+        this.catalogFiles = catalogFiles;
+        this.reconciler = reconciler;
+    }
+
+    @Override
+    public void verifyReplicas(ReleaseRecord release, StreamObserver<VerifyReplicasResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            ReplicaInventory inventory = new ReplicaInventory(
+                    services,
+                    catalogFiles,
+                    release.toBuilder().clearTargetPlacement().build());
+            Set<FileInfo> durableFiles = CatalogSnapshot.getState(release) == ReleaseState.LOADING
+                    ? durableFilesByLoad.get(release.getDirectory())
+                    : ConcurrentHashMap.newKeySet();
+            Context call = Context.current();
+            List<Callable<VerifyReplicasResponse>> checks = new ArrayList<>();
+            for (LocalReplica replica : inventory.getReplicas()) {
+                for (ReplicaFile file : replica.getFiles()) {
+                    checks.add(() -> call.isCancelled()
+                            ? VerifyReplicasResponse.getDefaultInstance()
+                            : verifyFile(
+                                    file.getInfo(), durableFiles, () -> inventory.iterateSources(replica.getUnit())));
+                }
+            }
+            VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
+            try (ExecutorService executor = Executors.newFixedThreadPool(
+                    VERIFICATION_THREADS,
+                    Thread.ofPlatform().daemon().name("replica-verifier").factory())) {
+                for (Future<VerifyReplicasResponse> future : executor.invokeAll(checks)) {
+                    VerifyReplicasResponse result = future.get();
+                    if ((result.getRepairedCount() > 0 ? response.getRepairedCount() : response.getUnrepairedCount())
+                            < MAX_REPORTED_LINES) {
+                        response.mergeFrom(result);
+                    }
+                }
+            }
+            return response.build();
+        });
+    }
+
+    @Override
+    public void getReplicaStatus(ReplicaStatusRequest request, StreamObserver<ReplicaStatus> observer) {
+        RpcErrors.sendResponse(observer, () -> reconciler.reportStatus(request));
+    }
+
+    /** A surplus replica is not confirmed, or two workers could each delete theirs because the other has one. */
+    @Override
+    public void verifyUnit(VerifyUnitRequest request, StreamObserver<VerifyFileResponse> observer) {
+        Context call = Context.current();
+        Predicate<ReplicaFile> isIntact = file -> file.isVerified()
+                && (!request.getVerifyChecksums()
+                        || (!call.isCancelled() && file.verifyChecksum(IoClass.SCRUB, _ -> {})));
+        Executor executor = request.getVerifyChecksums() ? checksumExecutor : Runnable::run;
+        executor.execute(() -> RpcErrors.sendResponse(
+                observer,
+                () -> VerifyFileResponse.newBuilder()
+                        .setIntact(reconciler
+                                .findInventory(request.getManifestHash())
+                                .flatMap(inventory -> inventory.findReplica(request.getUnit()))
+                                .filter(replica ->
+                                        replica.getFiles().stream().allMatch(isIntact) && replica.isAssigned())
+                                .isPresent())
+                        .build()));
+    }
+
+    @Override
+    public void reportDamagedFile(FileReferenceMessage file, StreamObserver<EmptyMessage> observer) {
+        reconciler.recordDamage(file.getName());
+        RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+    }
+
+    private VerifyReplicasResponse verifyFile(
+            FileInfo file, Set<FileInfo> durableFiles, Supplier<Iterator<NodeInfo>> sources) {
+        if (durableFiles.contains(file) && services.files().hasExpectedSize(file)) {
+            return VerifyReplicasResponse.getDefaultInstance();
+        }
+        if (services.files().isIntact(file, IoClass.LOAD, _ -> {})) {
+            services.files().syncFiles(List.of(file));
+            durableFiles.add(file);
+            return VerifyReplicasResponse.getDefaultInstance();
+        }
+        String problem = services.localNode().id() + ": " + file.name()
+                + (services.files().containsFile(file.name()) ? " was damaged" : " was missing");
+        try {
+            services.fetcher().fetchFile(file, sources.get(), IoClass.REPAIR, _ -> {});
+            reconciler.recordRepair(file.name());
+            return VerifyReplicasResponse.newBuilder()
+                    .addRepaired(problem + " and is repaired")
+                    .build();
+        } catch (SkyshardException failure) {
+            reconciler.recordDamage(file.name());
+            return VerifyReplicasResponse.newBuilder()
+                    .setHasDamagedFiles(true)
+                    .addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage())
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package org.skyshard.cluster.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Enums;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.FileBlocks;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.PendingFile;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.CopyFileRequest;
+import org.skyshard.cluster.proto.DeleteFilesRequest;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.FileServiceGrpc;
+import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.proto.VerifyFileRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
+
+/** Serves a node's file store to its peers. */
+public final class FileService extends FileServiceGrpc.FileServiceImplBase {
+    private final LocalFileStore store;
+    private final FileFetcher fetcher;
+
+    public FileService(LocalFileStore store, FileFetcher fetcher) {
+        this.store = store;
+        this.fetcher = fetcher;
+    }
+
+    @Override
+    public void readFile(ReadFileRequest request, StreamObserver<FileBlock> observer) {
+        try {
+            if (request.hasExpected()) {
+                FileInfo.fromMessage(request.getExpected())
+                        .checkContent(
+                                request.hasExpectedOffset()
+                                        ? computeRangeInfo(request)
+                                        : store.computeFileInfo(request.getName()));
+            }
+            new BlockSender(request, (ServerCallStreamObserver<FileBlock>) observer).start();
+        } catch (IOException failure) {
+            observer.onError(RpcErrors.toStatusException(LocalFileStore.convertFailure(request.getName(), failure)));
+        } catch (RuntimeException failure) {
+            observer.onError(RpcErrors.toStatusException(failure));
+        }
+    }
+
+    private FileInfo computeRangeInfo(ReadFileRequest request) throws IOException {
+        long expectedBytes = request.getExpected().getSizeBytes();
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(expectedBytes, 1, FileBlocks.BLOCK_BYTES));
+        CRC32C checksum = new CRC32C();
+        long byteCount = 0;
+        try (FileChannel channel =
+                DiskFiles.openChannel(store.resolvePath(request.getName()), IoClass.RESULT, StandardOpenOption.READ)) {
+            while (byteCount < expectedBytes) {
+                buffer.clear().limit((int) Math.min(buffer.capacity(), expectedBytes - byteCount));
+                if (channel.read(buffer, request.getExpectedOffset() + byteCount) <= 0) {
+                    break;
+                }
+                byteCount += buffer.position();
+                checksum.update(buffer.flip());
+            }
+        }
+        return new FileInfo(request.getName(), byteCount, (int) checksum.getValue());
+    }
+
+    private static IoClass parseIoClass(String name) {
+        return Enums.getIfPresent(IoClass.class, name).or(IoClass.RESULT);
+    }
+
+    private static void checkSpace(String name, long requiredBytes, long availableBytes) {
+        if (requiredBytes > availableBytes) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "the disk is full: file " + name + " needs " + requiredBytes + " bytes, and " + availableBytes
+                            + " are free outside the reserve");
+        }
+    }
+
+    @Override
+    public StreamObserver<FileBlock> putFile(StreamObserver<FileReferenceMessage> observer) {
+        return new BlockReceiver(observer);
+    }
+
+    @Override
+    public void copyFile(CopyFileRequest request, StreamObserver<EmptyMessage> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            FileInfo file = FileInfo.fromMessage(request.getFile());
+            IoClass ioClass = parseIoClass(request.getIoClass());
+            if (store.isIntact(file, ioClass, _ -> {})) {
+                store.syncFiles(List.of(file));
+            } else {
+                checkSpace(
+                        file.name(),
+                        file.sizeBytes(),
+                        ioClass == IoClass.REPAIR ? store.getRepairBytes() : store.getAvailableBytes());
+                fetcher.fetchFile(
+                        file,
+                        request.getSourcesList().stream()
+                                .map(NodeInfo::fromMessage)
+                                .iterator(),
+                        ioClass,
+                        _ -> {});
+            }
+            return EmptyMessage.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void verifyFile(VerifyFileRequest request, StreamObserver<VerifyFileResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            FileInfo file = FileInfo.fromMessage(request.getFile());
+            boolean intact = request.getVerifyChecksum()
+                    ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
+                    : store.hasExpectedSize(file);
+            return VerifyFileResponse.newBuilder().setIntact(intact).build();
+        });
+    }
+
+    @Override
+    public void deleteFiles(DeleteFilesRequest request, StreamObserver<EmptyMessage> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            store.deleteByPrefix(request.getPrefix());
+            return EmptyMessage.getDefaultInstance();
+        });
+    }
+
+    /** Sends blocks only while the transport is ready, so a slow reader occupies no thread and little memory. */
+    private final class BlockSender {
+        private final String name;
+        private final ServerCallStreamObserver<FileBlock> observer;
+        private final FileChannel channel;
+        private final long endOffset;
+        private long offset;
+
+        BlockSender(ReadFileRequest request, ServerCallStreamObserver<FileBlock> observer) throws IOException {
+            this.observer = observer;
+            name = request.getName();
+            offset = request.getOffset();
+            channel = DiskFiles.openChannel(
+                    store.resolvePath(name), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
+            endOffset = request.getLength() < 0 ? channel.size() : offset + request.getLength();
+        }
+
+        void start() {
+            observer.setOnReadyThreshold(RpcChannels.BULK_QUEUE_BYTES);
+            observer.setOnCancelHandler(this::closeChannel);
+            observer.setOnReadyHandler(this::sendBlocks);
+            sendBlocks();
+        }
+
+        private void sendBlocks() {
+            if (!channel.isOpen()) {
+                return;
+            }
+            try {
+                while (offset < endOffset && observer.isReady()) {
+                    byte[] data = new byte[(int) Math.min(FileBlocks.BLOCK_BYTES, endOffset - offset)];
+                    int count = channel.read(ByteBuffer.wrap(data), offset);
+                    if (count < 0) {
+                        throw new SkyshardException(
+                                ErrorCode.CORRUPT_DATA, "file " + name + " ends before byte " + endOffset);
+                    }
+                    observer.onNext(FileBlocks.wrapBytes(data, 0, count));
+                    offset += count;
+                }
+                if (offset >= endOffset) {
+                    closeChannel();
+                    observer.onCompleted();
+                }
+            } catch (IOException | RuntimeException failure) {
+                closeChannel();
+                observer.onError(RpcErrors.toStatusException(failure));
+            }
+        }
+
+        private void closeChannel() {
+            try {
+                channel.close();
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+    }
+
+    private final class BlockReceiver implements StreamObserver<FileBlock> {
+        private final StreamObserver<FileReferenceMessage> observer;
+        private @Nullable PendingFile file;
+        private boolean failed;
+
+        BlockReceiver(StreamObserver<FileReferenceMessage> observer) {
+            this.observer = observer;
+        }
+
+        @Override
+        public void onNext(FileBlock block) {
+            if (failed) {
+                return;
+            }
+            try {
+                if (file == null) {
+                    checkSpace(block.getName(), block.getRequiredBytes(), store.getAvailableBytes());
+                    file = store.createFile(block.getName());
+                }
+                FileBlocks.verifyBlock(block).writeTo(file);
+            } catch (IOException | RuntimeException failure) {
+                onError(failure);
+                observer.onError(RpcErrors.toStatusException(failure));
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            failed = true;
+            if (file != null) {
+                file.close();
+            }
+        }
+
+        @Override
+        public void onCompleted() {
+            if (!failed) {
+                RpcErrors.sendResponse(observer, () -> {
+                    try (PendingFile completed = requireNonNull(file)) {
+                        return completed.commit().toMessage();
+                    }
+                });
+            }
+        }
+    }
+}

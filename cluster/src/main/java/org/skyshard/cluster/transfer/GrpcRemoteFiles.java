@@ -1,0 +1,163 @@
+package org.skyshard.cluster.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.grpc.stub.BlockingClientCall;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.skyshard.cluster.file.FileBlocks;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.CopyFileRequest;
+import org.skyshard.cluster.proto.DeleteFilesRequest;
+import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.FileServiceGrpc;
+import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.proto.VerifyFileRequest;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
+
+/** {@link RemoteFiles} over the file service. A call also ends when its node leaves the membership or is unreachable. */
+public final class GrpcRemoteFiles implements RemoteFiles {
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The slowest transfer or disk that counts as making progress. */
+    private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+
+    private final RpcChannels channels;
+    private final Membership membership;
+    private volatile Predicate<NodeInfo> reachabilityFilter = _ -> true;
+
+    public GrpcRemoteFiles(RpcChannels channels, Membership membership) {
+        this.channels = channels;
+        this.membership = membership;
+    }
+
+    @Override
+    public InputStream openRange(NodeInfo node, String name, long offset, long length, IoClass ioClass) {
+        ReadFileRequest request = ReadFileRequest.newBuilder()
+                .setName(name)
+                .setOffset(offset)
+                .setLength(length)
+                .setIoClass(ioClass.name())
+                .build();
+        return new RemoteFileStream(
+                createStub(node).readFile(request), node, () -> checkAvailable(node), STALL_TIMEOUT);
+    }
+
+    /** Streams the bytes of a request with expected contents, which the holder verifies first. */
+    RemoteFileStream openVerified(NodeInfo node, ReadFileRequest request) {
+        return new RemoteFileStream(
+                createStub(node).readFile(request),
+                node,
+                () -> checkAvailable(node),
+                computeTimeout(request.getExpected().getSizeBytes()));
+    }
+
+    @Override
+    public FileInfo putFile(NodeInfo node, String name, byte[] data) {
+        return putFile(node, name, data, 0);
+    }
+
+    /** Fails with RESOURCE_EXHAUSTED unless the node's disk has {@code requiredBytes} free outside its reserves. */
+    FileInfo putFile(NodeInfo node, String name, byte[] data, long requiredBytes) {
+        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(() -> checkAvailable(node), () -> {
+            BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
+                    .withDeadlineAfter(computeTimeout(data.length))
+                    .putFile();
+            try {
+                call.write(FileBlock.newBuilder()
+                        .setName(name)
+                        .setRequiredBytes(requiredBytes)
+                        .build());
+                for (FileBlock block : FileBlocks.splitBytes(data)) {
+                    call.write(block);
+                }
+                call.halfClose();
+                return requireNonNull(call.read());
+            } finally {
+                call.cancel("the call has ended", null);
+            }
+        }));
+        FileInfo.describeBytes(name, data).checkContent(stored);
+        return stored;
+    }
+
+    @Override
+    public void copyFile(NodeInfo target, FileInfo file, List<NodeInfo> sources) {
+        copyFile(target, file, sources, IoClass.LOAD);
+    }
+
+    void copyFile(NodeInfo target, FileInfo file, List<NodeInfo> sources, IoClass ioClass) {
+        CopyFileRequest request = CopyFileRequest.newBuilder()
+                .setIoClass(ioClass.name())
+                .setFile(file.toMessage())
+                .addAllSources(Lists.transform(sources, NodeInfo::toMessage))
+                .build();
+        Duration timeout = computeTimeout(file.sizeBytes()).multipliedBy(sources.size() + 1L);
+        NodeCalls.callWhileAvailable(
+                () -> checkAvailable(target),
+                () -> createStub(target).withDeadlineAfter(timeout).copyFile(request));
+    }
+
+    @Override
+    public boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum) {
+        return verifyFile(node, file, verifyChecksum, IoClass.LOAD);
+    }
+
+    boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum, IoClass ioClass) {
+        VerifyFileRequest request = VerifyFileRequest.newBuilder()
+                .setIoClass(ioClass.name())
+                .setFile(file.toMessage())
+                .setVerifyChecksum(verifyChecksum)
+                .build();
+        Duration timeout = computeTimeout(verifyChecksum ? file.sizeBytes() : 0);
+        return NodeCalls.callWhileAvailable(
+                        () -> checkAvailable(node),
+                        () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request))
+                .getIntact();
+    }
+
+    @Override
+    public void deleteByPrefix(NodeInfo node, String prefix) {
+        DeleteFilesRequest request =
+                DeleteFilesRequest.newBuilder().setPrefix(prefix).build();
+        NodeCalls.callWhileAvailable(
+                () -> checkAvailable(node),
+                () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).deleteFiles(request));
+    }
+
+    @Override
+    public void setReachabilityFilter(Predicate<NodeInfo> isReachable) {
+        reachabilityFilter = isReachable;
+    }
+
+    boolean isReachable(NodeInfo node) {
+        return reachabilityFilter.test(node);
+    }
+
+    private void checkAvailable(NodeInfo node) {
+        NodeCalls.checkRegistered(membership, node);
+        if (!isReachable(node)) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "node " + node.id() + " does not answer probes");
+        }
+    }
+
+    private static Duration computeTimeout(long sizeBytes) {
+        return STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND);
+    }
+
+    private FileServiceGrpc.FileServiceBlockingV2Stub createStub(NodeInfo node) {
+        return FileServiceGrpc.newBlockingV2Stub(channels.getChannel(node, Lane.BULK));
+    }
+}

@@ -1,0 +1,2 @@
+/** Copies and streams files between nodes. */
+package org.skyshard.cluster.transfer;

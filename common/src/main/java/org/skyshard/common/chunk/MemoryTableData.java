@@ -1,0 +1,30 @@
+package org.skyshard.common.chunk;
+
+import java.util.List;
+import java.util.Objects;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
+
+/** A table held in memory, as a copy of some batches. */
+public final class MemoryTableData implements TableData {
+    private final Batch rows;
+
+    public MemoryTableData(List<DataType> types, List<Batch> batches) {
+        rows = Batches.concatenate(types, batches);
+    }
+
+    @Override
+    public int getRowCount() {
+        return rows.rowCount();
+    }
+
+    @Override
+    public ColumnReader openColumn(int columnIndex) {
+        ColumnVector column = rows.getColumn(columnIndex);
+        return (firstRow, rowCount) ->
+                Vectors.slice(column, Objects.checkFromIndexSize(firstRow, rowCount, rows.rowCount()), rowCount);
+    }
+}

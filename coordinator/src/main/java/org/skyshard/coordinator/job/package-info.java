@@ -1,0 +1,2 @@
+/** Runs, checkpoints, resumes, repairs and expires asynchronous jobs. */
+package org.skyshard.coordinator.job;

@@ -1,0 +1,219 @@
+package org.skyshard.coordinator.job.store;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Splitter;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Gatherers;
+import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+
+/** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
+public final class JobFiles {
+    private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
+
+    private static final int MAXIMUM_BUFFERED_PART_BYTES = 1 << 20;
+    private static final int PART_BUFFER_BYTES = 16 << 20;
+    private static final int RESULT_CACHE_BYTES = 16 << 20;
+    private static final int CONCURRENT_REPAIR_COUNT = 8;
+
+    /** A smaller part may use the disks' reserves, so that a long scan with a short answer completes. */
+    private static final int MINIMUM_UNRESERVED_PART_BYTES = 64 << 10;
+
+    /** A client usually downloads a result at once and through the same coordinator. Each entry serves one read. */
+    private final Cache<String, byte[]> bufferedParts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofSeconds(2))
+            .maximumWeight(PART_BUFFER_BYTES)
+            .<String, byte[]>weigher((_, frames) -> frames.length)
+            .build();
+
+    /** Each request for a part or a range needs the list of blocks, which takes 3 MB for a terabyte. */
+    private final AsyncCache<FileReferenceMessage, JobResult> resultsByFile = Caffeine.newBuilder()
+            .executor(Thread::startVirtualThread)
+            .maximumWeight(RESULT_CACHE_BYTES)
+            .<FileReferenceMessage, JobResult>weigher((_, result) -> result.getSerializedSize())
+            .buildAsync();
+
+    private final ReplicatedFiles files;
+    private final int replicaCount;
+
+    public JobFiles(ReplicatedFiles files, int replicaCount) {
+        this.files = files;
+        this.replicaCount = replicaCount;
+    }
+
+    public static String getDirectory(String jobId) {
+        return "jobs/" + jobId;
+    }
+
+    /** Returns the job to which a file belongs, if any. */
+    public static Optional<String> findJobId(String fileName) {
+        List<String> segments = Splitter.on('/').splitToList(fileName);
+        return segments.size() > 2 && fileName.startsWith(getDirectory(""))
+                ? Optional.of(segments.get(1))
+                : Optional.empty();
+    }
+
+    /** {@code kind} is a subdirectory, such as the results of one epoch. */
+    public static String createName(String jobId, String kind) {
+        return getDirectory(jobId) + "/" + kind + "/" + UUID.randomUUID();
+    }
+
+    public ReplicatedFiles getReplicatedFiles() {
+        return files;
+    }
+
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    public FileReference writePart(String name, byte[] frames) {
+        FileReference part = frames.length < MINIMUM_UNRESERVED_PART_BYTES
+                ? files.writeFile(name, frames, replicaCount)
+                : files.writeOutsideReserve(name, frames, replicaCount);
+        if (frames.length <= MAXIMUM_BUFFERED_PART_BYTES) {
+            bufferedParts.put(name, frames);
+        }
+        return part;
+    }
+
+    /** A buffered part is smaller than a block, so it has only one. */
+    public InputStream openBlock(FileReference range, long offset) {
+        byte[] frames = bufferedParts.asMap().remove(range.file().name());
+        return frames == null ? files.openRange(range, offset) : new ByteArrayInputStream(frames);
+    }
+
+    public FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {
+        return files.writeFile(createName(jobId, kind), message.toByteArray(), replicaCount)
+                .toMessage();
+    }
+
+    public <T> T readMessage(FileReferenceMessage file, Parser<T> parser) {
+        return parseMessage(files.readFile(FileReference.fromMessage(file)), parser);
+    }
+
+    public Payload writePayload(String jobId, MessageLite message) {
+        return message.getSerializedSize() <= MAXIMUM_INLINE_BYTES
+                ? Payload.newBuilder().setInline(message.toByteString()).build()
+                : Payload.newBuilder()
+                        .setFile(writeMessage(jobId, "payload", message))
+                        .build();
+    }
+
+    public JobRequest readRequest(JobRecord record) {
+        return readPayload(record.getRequest(), JobRequest.parser());
+    }
+
+    public JobResult readResult(JobRecord record) {
+        if (!record.getResult().hasFile()) {
+            return readPayload(record.getResult(), JobResult.parser());
+        }
+        try {
+            return resultsByFile
+                    .get(record.getResult().getFile(), file -> readMessage(file, JobResult.parser()))
+                    .get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private <T> T readPayload(Payload payload, Parser<T> parser) {
+        return payload.hasFile()
+                ? readMessage(payload.getFile(), parser)
+                : parseMessage(payload.getInline().toByteArray(), parser);
+    }
+
+    public void deleteFile(FileReferenceMessage file) {
+        files.deleteByPrefix(file.getName(), file.getHolderIdsList());
+    }
+
+    /** Returns the files that a record refers to, other than its checkpoint. */
+    public List<FileReferenceMessage> listFiles(JobRecord record) {
+        List<FileReferenceMessage> references =
+                new ArrayList<>(readRequest(record).getUploadsList());
+        references.addAll(readResult(record).getPartsList());
+        List.of(record.getRequest(), record.getResult()).stream()
+                .filter(Payload::hasFile)
+                .forEach(payload -> references.add(payload.getFile()));
+        return references;
+    }
+
+    /**
+     * Restores the replicas of a record's request and result, and returns the record with the new references. Only the files
+     * in {@code damagedNames} and those with a missing replica are read.
+     */
+    public JobRecord repairFiles(JobRecord record, Set<String> damagedNames) {
+        JobRequest request = readRequest(record);
+        JobResult result = readResult(record);
+        JobRequest repairedRequest = request.toBuilder()
+                .clearUploads()
+                .addAllUploads(repairFiles(request.getUploadsList(), damagedNames))
+                .build();
+        JobResult repairedResult = result.toBuilder()
+                .clearParts()
+                .addAllParts(repairFiles(result.getPartsList(), damagedNames))
+                .build();
+        JobRecord.Builder repaired = record.toBuilder()
+                .setRequest(
+                        repairedRequest.equals(request)
+                                ? repairPayload(record.getRequest(), damagedNames)
+                                : writePayload(record.getId(), repairedRequest));
+        if (record.hasResult()) {
+            repaired.setResult(
+                    repairedResult.equals(result)
+                            ? repairPayload(record.getResult(), damagedNames)
+                            : writePayload(record.getId(), repairedResult));
+        }
+        return repaired.build();
+    }
+
+    private List<FileReferenceMessage> repairFiles(List<FileReferenceMessage> references, Set<String> damagedNames) {
+        return references.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_REPAIR_COUNT, file -> repairFile(file, damagedNames)))
+                .toList();
+    }
+
+    private Payload repairPayload(Payload payload, Set<String> damagedNames) {
+        return payload.hasFile()
+                ? Payload.newBuilder()
+                        .setFile(repairFile(payload.getFile(), damagedNames))
+                        .build()
+                : payload;
+    }
+
+    public FileReferenceMessage repairFile(FileReferenceMessage file, Set<String> damagedNames) {
+        FileReference reference = FileReference.fromMessage(file);
+        return damagedNames.contains(file.getName()) || files.needsRepair(reference, replicaCount)
+                ? files.repairFile(reference, replicaCount).toMessage()
+                : file;
+    }
+
+    private static <T> T parseMessage(byte[] bytes, Parser<T> parser) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "a job's stored message is malformed: " + e.getMessage(), e);
+        }
+    }
+}

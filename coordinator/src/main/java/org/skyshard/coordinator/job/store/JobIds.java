@@ -1,0 +1,56 @@
+package org.skyshard.coordinator.job.store;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/**
+ * Job IDs and the metadata paths that follow from them. An ID consists of a hash of the user, the minute of creation
+ * and 96 random bits. The first two are directories, which keeps directories small and lists a user's newest jobs
+ * without an index.
+ */
+public final class JobIds {
+    public static final String ROOT = "/jobs";
+    private static final Pattern VALID_ID = Pattern.compile("[0-9a-f]{8}-[0-9a-f]{7}-[0-9a-f]{24}");
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private JobIds() {}
+
+    public static String createId(String user, long creationMillis) {
+        byte[] random = new byte[12];
+        RANDOM.nextBytes(random);
+        return hashUser(user) + "-" + HexFormat.of().toHexDigits(TimeUnit.MILLISECONDS.toMinutes(creationMillis), 7)
+                + "-" + HexFormat.of().formatHex(random);
+    }
+
+    public static boolean isValid(String id) {
+        return VALID_ID.matcher(id).matches();
+    }
+
+    public static String getRecordPath(String id) {
+        return ROOT + "/" + id.replace('-', '/');
+    }
+
+    public static String getDirectoryPath(String id) {
+        return getRecordPath(id.substring(0, id.lastIndexOf('-')));
+    }
+
+    /** The inverse of {@link #getRecordPath}. */
+    public static String getId(String recordPath) {
+        return recordPath.substring(ROOT.length() + 1).replace('/', '-');
+    }
+
+    static String getUserPath(String user) {
+        return ROOT + "/" + hashUser(user);
+    }
+
+    private static String hashUser(String user) {
+        return Hashing.sha256()
+                .hashString(user, StandardCharsets.UTF_8)
+                .toString()
+                .substring(0, 8);
+    }
+}

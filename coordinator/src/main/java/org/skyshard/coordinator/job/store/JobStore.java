@@ -1,0 +1,288 @@
+package org.skyshard.coordinator.job.store;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.JobRecord;
+
+/**
+ * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
+ * that exist exactly while a job is active: its entry in its owner's directory, and its pin on its release.
+ */
+public final class JobStore {
+    public static final int FORMAT_VERSION = 1;
+    static final String OWNERS_ROOT = "/job-owners";
+    private static final int MAXIMUM_ATTEMPT_COUNT = 30;
+    private static final String FORMER_UNIT_COUNTER = "units";
+
+    record VersionedRecord(JobRecord record, int version) {}
+
+    private final MetadataStore metadata;
+    private final ReleaseCatalog releases;
+    private final SharedBarrier barrier;
+    private final WrittenRecords writtenRecords = new WrittenRecords();
+    private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
+
+    public JobStore(MetadataStore metadata, ReleaseCatalog releases) {
+        this.metadata = metadata;
+        this.releases = releases;
+        this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
+    }
+
+    /** Adds a listener for the updates that give a job its end time. */
+    public void addEndListener(Consumer<JobRecord> listener) {
+        endListeners.add(listener);
+    }
+
+    public static boolean isActive(JobRecord record) {
+        return record.getPhase() == JobRecord.Phase.QUEUED || record.getPhase() == JobRecord.Phase.EXECUTING;
+    }
+
+    static SkyshardException createNotFound(String id) {
+        return new SkyshardException(ErrorCode.NOT_FOUND, "there is no job " + id);
+    }
+
+    /** Returns once a quorum has the record. */
+    public void createRecord(JobRecord record) {
+        List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
+        operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
+        for (int attempt = 1; ; attempt++) {
+            try {
+                commitRecord(new VersionedRecord(record, 0), operations);
+                return;
+            } catch (UnknownCommitOutcomeException | CommitConflictException e) {
+                metadata.awaitWriteBarrier();
+                if (findRecord(record.getId()).isPresent()) {
+                    return;
+                }
+                if (attempt == MAXIMUM_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void commitRecord(VersionedRecord value, List<MetadataOperation> operations) {
+        writtenRecords.runCommit(
+                JobIds.getRecordPath(value.record().getId()),
+                value,
+                barrier.getSequence(),
+                () -> barrier.runWrite(() -> metadata.commit(operations)));
+    }
+
+    /** Receives the events of a watch on {@link JobIds#ROOT}. */
+    void handleChange(String path) {
+        writtenRecords.handleChange(path);
+    }
+
+    /** May miss the latest changes made through other coordinators. Includes tombstones. */
+    public Optional<JobRecord> findRecord(String id) {
+        return findVersionedRecord(id).map(VersionedRecord::record);
+    }
+
+    /** Like {@link #findRecord} without tombstones, but a write barrier precedes NOT_FOUND. */
+    public JobRecord getRecentRecord(String id) {
+        return findRecentRecord(id)
+                .map(VersionedRecord::record)
+                .filter(record -> !record.getDeleted())
+                .orElseGet(() -> getCurrentRecord(id));
+    }
+
+    /** Returns the record with every change that was acknowledged before this call. */
+    public JobRecord getCurrentRecord(String id) {
+        return getRecordAfter(id, getWriteSequence());
+    }
+
+    /** Returns the record with every change that was acknowledged before {@link #getWriteSequence} returned {@code writeSequence}. */
+    JobRecord getRecordAfter(String id, long writeSequence) {
+        return findWrite(id)
+                .filter(write -> write.startSequence() >= writeSequence)
+                .map(write -> write.value().record())
+                .or(() -> {
+                    barrier.awaitWriteAfter(writeSequence);
+                    return findRecord(id);
+                })
+                .filter(record -> !record.getDeleted())
+                .orElseThrow(() -> createNotFound(id));
+    }
+
+    long getWriteSequence() {
+        return barrier.getSequence();
+    }
+
+    /**
+     * Like {@link #updateRecord} for a job that is not deleted, and also decides a refusal or the absence of a change on
+     * the current record. A successful compare-and-set needs no barrier, since it proves that its record was current.
+     */
+    public JobRecord updateCurrentRecord(String id, Consumer<JobRecord.Builder> change) {
+        Consumer<JobRecord.Builder> checkedChange = record -> {
+            if (record.getDeleted()) {
+                throw createNotFound(id);
+            }
+            change.accept(record);
+        };
+        long writeSequence = getWriteSequence();
+        long writeId = ThreadLocalRandom.current().nextLong();
+        try {
+            JobRecord updated = updateRecord(id, checkedChange, writeId, true);
+            if (updated.getWriteId() == writeId) {
+                return updated;
+            }
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+        }
+        barrier.awaitWriteAfter(writeSequence);
+        return updateRecord(id, checkedChange, writeId, false);
+    }
+
+    /**
+     * Applies a change atomically and returns the new record. The change may run several times, each time on the latest
+     * record, and throws to refuse. If this method throws UNAVAILABLE, the change may have been applied.
+     */
+    public JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change) {
+        return updateRecord(id, change, ThreadLocalRandom.current().nextLong(), true);
+    }
+
+    private JobRecord updateRecord(
+            String id, Consumer<JobRecord.Builder> change, long writeId, boolean usesWrittenRecords) {
+        for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
+            VersionedRecord current = (attempt == 0 && usesWrittenRecords
+                            ? findRecentRecord(id)
+                            : findVersionedRecord(id))
+                    .orElseThrow(() -> createNotFound(id));
+            if (current.record().getWriteId() == writeId) {
+                return current.record();
+            }
+            JobRecord.Builder builder = current.record().toBuilder();
+            change.accept(builder);
+            if (builder.build().equals(current.record())) {
+                return current.record();
+            }
+            JobRecord updated = builder.setWriteId(writeId).build();
+            List<MetadataOperation> operations = getDerivedOperations(current.record(), updated, attempt > 0);
+            operations.add(
+                    new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
+            try {
+                commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
+                if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
+                    endListeners.forEach(listener -> listener.accept(updated));
+                }
+                return updated;
+            } catch (UnknownCommitOutcomeException | CommitConflictException e) {
+                metadata.awaitWriteBarrier();
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE, "job " + id + " could not be updated in " + MAXIMUM_ATTEMPT_COUNT + " attempts");
+    }
+
+    /** Removes an entry without children, unless somebody else already has. */
+    public void deletePath(String path) {
+        try {
+            metadata.commit(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
+        } catch (CommitConflictException _) {
+            // The entry is gone, or has gained a child and is in use again.
+        }
+    }
+
+    public List<String> listOwners() {
+        return metadata.listChildren(OWNERS_ROOT);
+    }
+
+    public List<String> listOwnedJobs(String owner) {
+        return metadata.listChildren(getOwnerPath(owner));
+    }
+
+    public static String getOwnerPath(String owner) {
+        return OWNERS_ROOT + "/" + owner;
+    }
+
+    /** Returns the paths of a directory's children, newest first. */
+    public List<String> listPaths(String directory) {
+        return metadata.listChildren(directory).reversed().stream()
+                .map(name -> directory + "/" + name)
+                .toList();
+    }
+
+    /** A pin almost always exists, so only a retry spends a read on checking that. */
+    private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after, boolean isRetry) {
+        List<MetadataOperation> operations = new ArrayList<>();
+        String id = after.getId();
+        String ownerBefore = isActive(before) ? before.getOwner() : "";
+        String ownerAfter = isActive(after) ? after.getOwner() : "";
+        if (!ownerBefore.equals(ownerAfter)) {
+            if (!ownerBefore.isEmpty()) {
+                operations.add(new MetadataOperation.Delete(
+                        getOwnerPath(ownerBefore) + "/" + id, MetadataOperation.ANY_VERSION));
+            }
+            if (!ownerAfter.isEmpty()) {
+                operations.add(new MetadataOperation.Create(getOwnerPath(ownerAfter) + "/" + id, new byte[0]));
+            }
+        }
+        boolean pinnedBefore = isActive(before) && !before.getManifestHash().isEmpty();
+        boolean pinnedAfter = isActive(after) && !after.getManifestHash().isEmpty();
+        if (pinnedAfter && !pinnedBefore) {
+            operations.addAll(releases.createPinOperations(after.getManifestHash(), id));
+        } else if (pinnedBefore && !pinnedAfter && (!isRetry || releases.hasDurablePin(before.getManifestHash(), id))) {
+            operations.addAll(releases.createUnpinOperations(before.getManifestHash(), id));
+        }
+        return operations;
+    }
+
+    private Optional<VersionedRecord> findRecentRecord(String id) {
+        return findWrite(id).map(WrittenRecords.Write::value).or(() -> findVersionedRecord(id));
+    }
+
+    private Optional<WrittenRecords.Write> findWrite(String id) {
+        return JobIds.isValid(id) ? writtenRecords.findWrite(JobIds.getRecordPath(id)) : Optional.empty();
+    }
+
+    private Optional<VersionedRecord> findVersionedRecord(String id) {
+        if (!JobIds.isValid(id)) {
+            return Optional.empty();
+        }
+        String path = JobIds.getRecordPath(id);
+        Optional<VersionedRecord> found = metadata.getValue(path)
+                .map(value -> new VersionedRecord(parseRecord(id, value.data()), value.version()));
+        writtenRecords.handleRead(path, found);
+        return found;
+    }
+
+    private static JobRecord parseRecord(String id, byte[] data) {
+        try {
+            JobRecord record = JobRecord.parseFrom(data);
+            if (record.getFormatVersion() != FORMAT_VERSION) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        "job " + id + " has format version " + record.getFormatVersion() + ", expected "
+                                + FORMAT_VERSION);
+            }
+            return upgradeRecord(record);
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "the record of job " + id + " is malformed", e);
+        }
+    }
+
+    /** Earlier releases stored the planned unit count among the counters. */
+    private static JobRecord upgradeRecord(JobRecord record) {
+        return record.containsCounters(FORMER_UNIT_COUNTER)
+                ? record.toBuilder()
+                        .setUnitCount(record.getCountersOrThrow(FORMER_UNIT_COUNTER))
+                        .removeCounters(FORMER_UNIT_COUNTER)
+                        .build()
+                : record;
+    }
+}

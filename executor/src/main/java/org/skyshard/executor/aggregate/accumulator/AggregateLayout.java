@@ -1,0 +1,91 @@
+package org.skyshard.executor.aggregate.accumulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+
+/** What the operators derive from an Aggregate node. Immutable. */
+public final class AggregateLayout {
+    /** The cost of a counting sort and of reducing its runs, in scatter passes. */
+    private static final int SORT_PASS_COUNT = 4;
+
+    private final Aggregate aggregate;
+    private final List<DataType> keyTypes;
+    private final List<StateDefinition> states = new ArrayList<>();
+    private final int[] stateIndexes;
+    private final int scatterPassCount;
+
+    public AggregateLayout(PlanNode node) {
+        aggregate = node.getAggregate();
+        keyTypes = PlanTypes.getOutputTypes(node).subList(0, aggregate.getKeyColumnsCount());
+        stateIndexes = new int[aggregate.getCallsCount()];
+        List<StateDefinition> definitions = StateDefinition.defineStates(aggregate.getCallsList());
+        for (int call = 0; call < stateIndexes.length; call++) {
+            int firstCall = definitions.get(call).getFirstCallIndex();
+            stateIndexes[call] = firstCall == call ? states.size() : stateIndexes[firstCall];
+            if (firstCall == call) {
+                states.add(definitions.get(call));
+            }
+        }
+        scatterPassCount = states.stream()
+                .mapToInt(StateDefinition::estimateScatterPassCount)
+                .sum();
+    }
+
+    public List<Integer> getKeyColumns() {
+        return aggregate.getKeyColumnsList();
+    }
+
+    public List<DataType> getKeyTypes() {
+        return keyTypes;
+    }
+
+    public int getKeyCount() {
+        return keyTypes.size();
+    }
+
+    public int getOutputColumnCount() {
+        return keyTypes.size() + stateIndexes.length;
+    }
+
+    /** Returns the types of the keys and serialized states. */
+    public List<DataType> getPartialTypes() {
+        List<DataType> types = new ArrayList<>(keyTypes);
+        types.addAll(Collections.nCopies(stateIndexes.length, DataType.BINARY));
+        return types;
+    }
+
+    public List<StateDefinition> getStates() {
+        return states;
+    }
+
+    /** Returns false if the calls only count rows, and so gain nothing from runs. */
+    boolean readsArguments() {
+        return scatterPassCount > 0;
+    }
+
+    /** Returns true if sorting a batch by group costs less than updating the states row by row. */
+    public boolean prefersRuns() {
+        return scatterPassCount >= SORT_PASS_COUNT;
+    }
+
+    /** Returns the column of a partial result that carries a serialized state. */
+    public int getStateColumn(StateDefinition state) {
+        return keyTypes.size() + state.getFirstCallIndex();
+    }
+
+    /** Returns the call of an output column that is not a key. */
+    public AggregateCall getCall(int outputColumn) {
+        return aggregate.getCalls(outputColumn - keyTypes.size());
+    }
+
+    /** Returns the index in {@link #getStates} of an output column that is not a key. */
+    public int getStateIndex(int outputColumn) {
+        return stateIndexes[outputColumn - keyTypes.size()];
+    }
+}

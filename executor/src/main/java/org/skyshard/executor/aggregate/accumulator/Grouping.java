@@ -1,0 +1,156 @@
+package org.skyshard.executor.aggregate.accumulator;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Prefetch;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.KeyKernels;
+import org.skyshard.executor.aggregate.input.Segments;
+
+/**
+ * Assigns the positions of {@code InputRows} to groups: either one group ID for each position, or one for each run of
+ * consecutive positions. Runs are much faster, because accumulators reduce them with vector instructions. A position
+ * outside every run must be invalid. Runs may overlap only for {@linkplain StateDefinition#isCombinable combinable}
+ * states.
+ */
+public final class Grouping {
+
+    private static final int SHORT_RUN_LENGTH = 4;
+    private static final int[] NO_RUNS = {};
+
+    private final int count;
+    private final int[] runStarts;
+    private final int[] runEnds;
+    private final int[] runGroups;
+    private final int runCount;
+    private boolean mayOverlap;
+    private int @Nullable [] groupIds;
+    private @Nullable CountAccumulator sharedCounts;
+
+    private Grouping(int count, int[] runStarts, int[] runEnds, int[] runGroups, int runCount) {
+        this.count = count;
+        this.runStarts = runStarts;
+        this.runEnds = runEnds;
+        this.runGroups = runGroups;
+        this.runCount = runCount;
+    }
+
+    public static Grouping createFromIds(int[] groupIds, int count) {
+        Grouping grouping = new Grouping(count, NO_RUNS, NO_RUNS, NO_RUNS, 0);
+        grouping.groupIds = groupIds;
+        return grouping;
+    }
+
+    public static Grouping createSingleGroup(int count) {
+        return createFromRuns(count, new int[1], new int[] {count}, new int[1], 1);
+    }
+
+    public static Grouping createFromSegments(Segments segments, int[] groups) {
+        int[] ends = Arrays.copyOfRange(segments.offsets(), 1, segments.count() + 1);
+        return createFromRuns(segments.getPositionCount(), segments.offsets(), ends, groups, segments.count());
+    }
+
+    /** Of {@code count} positions, {@code [starts[i], ends[i])} belong to {@code groups[i]}. The runs are ascending and disjoint. */
+    public static Grouping createFromRuns(int count, int[] starts, int[] ends, int[] groups, int runCount) {
+        return new Grouping(count, starts, ends, groups, runCount);
+    }
+
+    /** Group i has the positions {@code [starts[i], ends[i])}, for each position i. Neither bound decreases. */
+    public static Grouping createFromFrames(int count, int[] starts, int[] ends) {
+        Grouping grouping = new Grouping(count, starts, ends, Indexes.getIdentity(count), count);
+        grouping.mayOverlap = true;
+        return grouping;
+    }
+
+    /** Returns true if the runs are so many that a scalar pass over the positions costs less than vector steps for each run. */
+    boolean hasShortRuns() {
+        return mayOverlap || (long) SHORT_RUN_LENGTH * runCount > count;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    /**
+     * Without runs, counts the positions once, in {@code counts}, for accumulators that all receive this grouping. Each
+     * of them then only subtracts its invalid positions.
+     */
+    public void shareCounts(CountAccumulator counts) {
+        if (!hasRuns()) {
+            counts.addAllPositions(this);
+            sharedCounts = counts;
+        }
+    }
+
+    @Nullable
+    CountAccumulator getSharedCounts() {
+        return sharedCounts;
+    }
+
+    boolean hasRuns() {
+        return runCount > 0;
+    }
+
+    public int getRunCount() {
+        return runCount;
+    }
+
+    int[] getRunStarts() {
+        return runStarts;
+    }
+
+    public int[] getRunEnds() {
+        return runEnds;
+    }
+
+    public int[] getRunGroups() {
+        return runGroups;
+    }
+
+    /** Returns the group of each position, unless runs overlap. */
+    int[] getGroupIds() {
+        if (groupIds == null) {
+            int[] expanded = new int[count];
+            for (int run = 0; run < runCount; run++) {
+                Arrays.fill(expanded, runStarts[run], runEnds[run], runGroups[run]);
+            }
+            groupIds = expanded;
+        }
+        return groupIds;
+    }
+
+    /** Visits every pair of a group and one of its positions. For the rare paths. */
+    void visitPositions(PositionVisitor visitor) {
+        for (int run = 0; run < runCount; run++) {
+            for (int i = runStarts[run]; i < runEnds[run]; i++) {
+                visitor.visitPosition(runGroups[run], i);
+            }
+        }
+        for (int i = 0; !hasRuns() && i < count; i++) {
+            visitor.visitPosition(getGroupIds()[i], i);
+        }
+    }
+
+    /** Raises each group's maximum to the greatest of its keys. */
+    void addMaxima(long[] keys, long[] maxima) {
+        if (hasRuns()) {
+            for (int run = 0; run < runCount; run++) {
+                long maximum = KeyKernels.findMaximum(keys, runStarts[run], runEnds[run]);
+                maxima[runGroups[run]] = Math.max(maxima[runGroups[run]], maximum);
+            }
+            return;
+        }
+        int[] ids = getGroupIds();
+        Prefetch.loadArray(maxima, count);
+        for (int i = 0; i < count; i++) {
+            if (keys[i] > maxima[ids[i]]) {
+                maxima[ids[i]] = keys[i];
+            }
+        }
+    }
+
+    @FunctionalInterface
+    interface PositionVisitor {
+        void visitPosition(int group, int position);
+    }
+}

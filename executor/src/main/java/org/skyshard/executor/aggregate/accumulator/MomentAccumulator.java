@@ -1,0 +1,185 @@
+package org.skyshard.executor.aggregate.accumulator;
+
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.aggregate.input.Addends;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.state.ExactSums;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.plan.AggregateCall;
+
+/**
+ * The count, exact sums and exact sums of products of one or two numeric arguments, over the rows in which none is
+ * NULL. {@link MomentResults} derives SUM, AVG, the variances and the two-argument statistics from them.
+ */
+final class MomentAccumulator implements Accumulator {
+    private static final int POSITIVE_INFINITY = 1;
+    private static final int NEGATIVE_INFINITY = 2;
+    private static final int INFINITY_FLAG_BITS = 2;
+
+    private final int argumentCount;
+    private final int neededProducts;
+    private final CountAccumulator counts = new CountAccumulator();
+    /** The sums of the arguments, then those of the products (0, 0), (0, 1) and (1, 1), as far as they are needed. */
+    private final ExactSums[] sums;
+    /** For each group, two flags for each argument. */
+    private byte[] infinities = new byte[0];
+
+    private int combinedFlags;
+
+    /** Bit i of {@code neededProducts} stands for the i-th product. The others stay zero. */
+    MomentAccumulator(int argumentCount, int neededProducts) {
+        this.neededProducts = neededProducts;
+        this.argumentCount = argumentCount;
+        sums = new ExactSums[argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0)];
+        for (int index = 0; index < sums.length; index++) {
+            sums[index] = new ExactSums(index < argumentCount ? 1 : 2);
+        }
+    }
+
+    @Override
+    public void resize(int groupCapacity) {
+        counts.resize(groupCapacity);
+        infinities = Arrays.copyOf(infinities, groupCapacity);
+        for (ExactSums sum : sums) {
+            sum.resize(groupCapacity);
+        }
+    }
+
+    @Override
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        SumAdder adder = new SumAdder(grouping, lease);
+        List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
+        for (int argument = 0; argument < argumentCount; argument++) {
+
+            for (Addends addends : components.get(argument)) {
+                adder.addValues(addends, sums[argument]);
+                if (Double.isInfinite(addends.bound())) {
+                    flagInfinities(argument, addends, grouping);
+                }
+            }
+        }
+        counts.addPositions(grouping, valid);
+        for (int product = 0; product < sums.length - argumentCount; product++) {
+            if ((neededProducts >> product & 1) == 0) {
+                continue;
+            }
+            for (Addends left : components.get(product / 2)) {
+                for (Addends right : components.get((product + 1) / 2)) {
+                    adder.addProducts(left, right, sums[argumentCount + product]);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void addOnlyRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+        for (ExactSums sum : sums) {
+            sum.takeLimbsFrom(stateLease);
+        }
+        Accumulator.super.addOnlyRows(arguments, rows, grouping, valid, stateLease);
+    }
+
+    @Override
+    public void combineGroups(int[] targets, int[] sources, int count) {
+        counts.combineGroups(targets, sources, count);
+        for (int i = 0; i < count; i++) {
+            infinities[targets[i]] |= infinities[sources[i]];
+        }
+        for (ExactSums sum : sums) {
+            sum.combineGroups(targets, sources, count);
+        }
+    }
+
+    @Override
+    public void writeState(int group, StateWriter output) {
+        counts.writeState(group, output);
+        output.writeByte(infinities[group]);
+        for (ExactSums sum : sums) {
+            sum.writeState(group, output);
+        }
+    }
+
+    @Override
+    public void mergeState(int group, StateReader input) {
+        counts.mergeState(group, input);
+        addFlags(group, input.readByte());
+        for (ExactSums sum : sums) {
+            sum.mergeState(group, input);
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        try (ArrayLease lease = new ArrayLease()) {
+            return new MomentResults(this, groups, count, lease).computeColumn(call);
+        }
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        long bytes = counts.getRetainedBytes() + infinities.length;
+        for (ExactSums sum : sums) {
+            bytes += sum.getRetainedBytes();
+        }
+        return bytes;
+    }
+
+    CountAccumulator getCounts() {
+        return counts;
+    }
+
+    ExactSums getSums(int argument) {
+        return sums[argument];
+    }
+
+    ExactSums getProductSums(int firstArgument, int secondArgument) {
+        return sums[argumentCount + firstArgument + secondArgument];
+    }
+
+    boolean hasInfinities() {
+        return combinedFlags != 0;
+    }
+
+    /** Returns the floating-point sum of an argument's infinite values: zero, an infinity, or NaN. */
+    double sumInfinities(int argument, int group) {
+        int flags = infinities[group] >> INFINITY_FLAG_BITS * argument;
+        return ((flags & POSITIVE_INFINITY) == 0 ? 0 : Double.POSITIVE_INFINITY)
+                + ((flags & NEGATIVE_INFINITY) == 0 ? 0 : Double.NEGATIVE_INFINITY);
+    }
+
+    /** Returns the components of each argument, which are zero wherever any argument is NULL. */
+    private static List<List<Addends>> gatherArguments(
+            List<ColumnVector> arguments, InputRows rows, long[] valid, ArrayLease lease) {
+        List<Addends> first = Addends.gatherComponents(arguments.getFirst(), rows, valid, lease);
+        if (arguments.size() == 1) {
+            return List.of(first);
+        }
+        long[] validInFirst = Arrays.copyOf(valid, Bitmaps.getWordCount(rows.getCount()));
+        List<Addends> second = Addends.gatherComponents(arguments.get(1), rows, valid, lease);
+        if (!Arrays.equals(validInFirst, 0, validInFirst.length, valid, 0, validInFirst.length)) {
+            first.forEach(addends -> addends.excludeValues(rows.getCount(), valid));
+        }
+        return List.of(first, second);
+    }
+
+    private void flagInfinities(int argument, Addends addends, Grouping grouping) {
+        grouping.visitPositions((group, i) -> {
+            if (Double.isInfinite(addends.getValue(i))) {
+                int flag = addends.getValue(i) > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+                addFlags(group, flag << INFINITY_FLAG_BITS * argument);
+            }
+        });
+    }
+
+    private void addFlags(int group, int flags) {
+        infinities[group] |= (byte) flags;
+        combinedFlags |= flags;
+    }
+}

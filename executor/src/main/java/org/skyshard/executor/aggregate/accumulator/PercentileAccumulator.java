@@ -1,0 +1,178 @@
+package org.skyshard.executor.aggregate.accumulator;
+
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.aggregate.input.BitRanks;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.KeyKernels;
+import org.skyshard.executor.aggregate.input.OrderedKeys;
+import org.skyshard.executor.aggregate.state.GroupedKeys;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.PlanTypes;
+
+/** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
+final class PercentileAccumulator implements ValueRetainingAccumulator {
+    /** One selector serves as many groups as fit the cache. */
+    private static final int SELECTOR_KEY_COUNT = 4096;
+
+    private final DataType type;
+    private GroupedKeys values = new GroupedKeys();
+    private int capacity;
+
+    PercentileAccumulator(DataType type) {
+        this.type = type;
+    }
+
+    @Override
+    public void resize(int groupCapacity) {
+        capacity = groupCapacity;
+    }
+
+    @Override
+    public void addRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, lease);
+        if (grouping.hasRuns() && rows.getCount() > 0) {
+            int keyCount = KeyKernels.compressKeys(keys, rows.getCount(), valid);
+            long[] block = values.reserveKeys(keyCount);
+            System.arraycopy(keys, 0, block, values.getKeyCount(), keyCount);
+            commitRuns(grouping, valid);
+            return;
+        }
+        int[] groupIds = grouping.getGroupIds();
+        for (int i = 0; i < rows.getCount(); i++) {
+            if (Bitmaps.isSet(valid, i)) {
+                values.appendKey(groupIds[i], keys[i]);
+            }
+        }
+    }
+
+    @Override
+    public void addOnlyRows(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+        if (!grouping.hasRuns() || rows.getCount() == 0) {
+            addRows(arguments, rows, grouping, valid, stateLease);
+            return;
+        }
+        long[] keys = OrderedKeys.gatherKeys(arguments.getFirst(), rows, valid, stateLease);
+        KeyKernels.compressKeys(keys, rows.getCount(), valid);
+        values = new GroupedKeys(keys, grouping.getRunCount());
+        commitRuns(grouping, valid);
+    }
+
+    /** Writes the count and the values: four bytes for a REAL, and a key of eight bytes otherwise. */
+    @Override
+    public void writeState(int group, StateWriter output) {
+        int[] offsets = values.getGroupOffsets(capacity);
+        long[] keys = values.getKeys();
+        int count = offsets[group + 1] - offsets[group];
+        output.writeCount(count);
+        ByteBuffer buffer = output.reserveBytes(Math.multiplyExact(count, type == DataType.REAL ? 4 : 8));
+        for (int i = offsets[group]; i < offsets[group + 1]; i++) {
+            if (type == DataType.REAL) {
+                buffer.putFloat((float) OrderedKeys.decodeDouble(keys[i]));
+            } else {
+                buffer.putLong(keys[i]);
+            }
+        }
+    }
+
+    @Override
+    public void mergeState(int group, StateReader input) {
+        int count = (int) input.readCount();
+        long[] keys = values.reserveKeys(count);
+        int start = values.getKeyCount();
+        if (type == DataType.REAL) {
+            FloatBuffer floats = input.sliceBytes(count * Float.BYTES).asFloatBuffer();
+            for (int i = 0; i < count; i++) {
+                keys[start + i] = OrderedKeys.encodeDouble(floats.get(i));
+            }
+        } else {
+            input.sliceBytes(count * Long.BYTES).asLongBuffer().get(keys, start, count);
+        }
+        values.commitKeys(group, start + count);
+    }
+
+    @Override
+    public void readValues(StateReader input, BatchBuilder output, Runnable afterValue) {
+        for (long remaining = input.readCount(); remaining > 0; remaining--) {
+            OrderedKeys.appendValue(readKey(input), type, output.getColumn(0));
+            afterValue.run();
+        }
+    }
+
+    @Override
+    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        int[] offsets = values.getGroupOffsets(capacity);
+        ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        results.reserve(count);
+        for (int i = 0; i < count; ) {
+            int firstKey = offsets[groups[i]];
+            int end = i + 1;
+            while (end < count && offsets[groups[end] + 1] - firstKey <= SELECTOR_KEY_COUNT) {
+                end++;
+            }
+            try (ArrayLease lease = new ArrayLease()) {
+                KeySelector selector = new KeySelector(values.getKeys(), firstKey, offsets[groups[end - 1] + 1], lease);
+                for (; i < end; i++) {
+                    selectPercentile(call, selector, offsets[groups[i]], offsets[groups[i] + 1], results);
+                }
+            }
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return values.getRetainedBytes() + 8L * capacity;
+    }
+
+    static void appendPercentile(
+            AggregateCall call,
+            DataType type,
+            PercentileRanks ranks,
+            long lowerKey,
+            long upperKey,
+            ColumnBuilder results) {
+        if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
+            OrderedKeys.appendValue(lowerKey, type, results);
+        } else {
+            results.appendDouble(ranks.interpolateValues(
+                    OrderedKeys.convertToDouble(lowerKey, type), OrderedKeys.convertToDouble(upperKey, type)));
+        }
+    }
+
+    private void selectPercentile(AggregateCall call, KeySelector selector, int start, int end, ColumnBuilder results) {
+        if (start == end) {
+            results.appendNull();
+            return;
+        }
+        PercentileRanks ranks = PercentileRanks.computeRanks(call, end - start);
+        selector.selectRanks(start, end, ranks);
+        appendPercentile(call, type, ranks, selector.getLowerKey(), selector.getUpperKey(), results);
+    }
+
+    private void commitRuns(Grouping grouping, long[] valid) {
+        int offset = values.getKeyCount();
+        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));
+        }
+    }
+
+    private long readKey(StateReader input) {
+        return type == DataType.REAL
+                ? OrderedKeys.encodeDouble(Float.intBitsToFloat(input.readInt()))
+                : input.readLong();
+    }
+}

@@ -1,0 +1,132 @@
+package org.skyshard.executor.aggregate.clustered;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.executor.aggregate.input.BitRanks;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.hash.CachedGroupTable;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.spill.RowCopier;
+
+/** Divides clusters into groups by further key columns, whose combination is the subkey. For one thread. */
+public final class ClusterDivider {
+    private static final int MAXIMUM_RETAINED_SUBKEY_COUNT = 1 << 12;
+
+    private final List<Integer> subkeyColumns = new ArrayList<>();
+    private final List<DataType> subkeyTypes = new ArrayList<>();
+    private CachedGroupTable subkeys;
+
+    /** The subkey consists of the key columns other than the clustered one. */
+    public ClusterDivider(List<DataType> inputTypes, List<Integer> keyColumns, int clusteredColumn) {
+        for (int column : keyColumns) {
+            if (column != clusteredColumn) {
+                subkeyColumns.add(column);
+                subkeyTypes.add(inputTypes.get(column));
+            }
+        }
+        subkeys = new CachedGroupTable(subkeyTypes);
+    }
+
+    /**
+     * The selected rows of a batch by group. The groups are numbered cluster by cluster.
+     *
+     * @param rows the rows of one group after another, ascending in each; an array of the lease
+     * @param segments the positions of each group in {@code rows}
+     * @param segmentGroups the group of each segment
+     * @param clusterGroups the groups of each cluster
+     */
+    public record Division(int[] rows, Segments segments, int[] segmentGroups, RowBatch.Runs clusterGroups) {}
+
+    public boolean hasSubkey() {
+        return !subkeyColumns.isEmpty();
+    }
+
+    public Division divideClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
+        int count = batch.getSelection().getCount();
+        int[] groupedRows = lease.takeInts(count);
+        if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
+            subkeys = new CachedGroupTable(subkeyTypes);
+        }
+        CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
+        if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
+            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows);
+        }
+        int[] rows = batch.getSelection().getRows();
+        int[] ids = lease.takeInts(count);
+        subkeys.insertSelection(
+                RowCopier.viewColumns(batch, subkeyColumns), batch.getSelection(), batch.getRowCount(), ids);
+        int[] groupOffsets = assignGroups(clusters.segments(), ids);
+        int groupCount = groupOffsets[clusters.getCount()];
+        return new Division(
+                groupedRows,
+                Segments.sortByIds(rows, ids, count, groupCount, groupedRows),
+                Indexes.getIdentity(groupCount),
+                new RowBatch.Runs(groupOffsets, clusters.getCount()));
+    }
+
+    /** Orders the rows by code, and finds each group's extent by counting bits. */
+    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows) {
+        int[] codeOffsets = codes.concatenateRows(groupedRows).offsets();
+        int clusterCount = clusters.getCount();
+        int[] offsets = new int[codes.bitmaps().size() * clusterCount + 1];
+        int[] segmentGroups = new int[offsets.length];
+        int[] groupOffsets = new int[clusterCount + 1];
+        int segmentCount = 0;
+        for (int code = 0; code < codes.bitmaps().size(); code++) {
+            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batchRowCount);
+            int previousEnd = codeOffsets[code];
+            for (int cluster = 0; cluster < clusterCount; cluster++) {
+                int end = codeOffsets[code] + ranks.countBefore(clusters.endRows()[cluster]);
+                int increment = previousEnd - end >>> 31;
+                offsets[segmentCount + 1] = end;
+                segmentGroups[segmentCount] = cluster;
+                groupOffsets[cluster + 1] += increment;
+                segmentCount += increment;
+                previousEnd = end;
+            }
+        }
+        for (int cluster = 0; cluster < clusterCount; cluster++) {
+            groupOffsets[cluster + 1] += groupOffsets[cluster];
+        }
+        int[] nextGroups = groupOffsets.clone();
+        for (int segment = 0; segment < segmentCount; segment++) {
+            segmentGroups[segment] = nextGroups[segmentGroups[segment]]++;
+        }
+        return new Division(
+                groupedRows,
+                new Segments(offsets, segmentCount),
+                segmentGroups,
+                new RowBatch.Runs(groupOffsets, clusterCount));
+    }
+
+    /** Replaces the subkey IDs by group IDs, and returns the first group of each cluster. */
+    private int[] assignGroups(Segments clusters, int[] ids) {
+        int[] latestGroups = new int[subkeys.getGroupCount()];
+        Arrays.fill(latestGroups, -1);
+        int[] groupOffsets = new int[clusters.count() + 1];
+        int groupCount = 0;
+        for (int cluster = 0; cluster < clusters.count(); cluster++) {
+            int firstGroup = groupCount;
+            int end = clusters.offsets()[cluster + 1];
+            for (int i = clusters.offsets()[cluster]; i < end; i++) {
+                int latest = latestGroups[ids[i]];
+                int newMask = latest - firstGroup >> 31;
+                int group = latest & ~newMask | groupCount & newMask;
+                latestGroups[ids[i]] = group;
+                ids[i] = group;
+                groupCount -= newMask;
+            }
+            groupOffsets[cluster + 1] = groupCount;
+        }
+        return groupOffsets;
+    }
+
+    private static boolean areDistinct(int[] values) {
+        return new IntOpenHashSet(values).size() == values.length;
+    }
+}

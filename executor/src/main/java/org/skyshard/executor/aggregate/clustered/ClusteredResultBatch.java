@@ -1,0 +1,126 @@
+package org.skyshard.executor.aggregate.clustered;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.aggregate.accumulator.Accumulator;
+import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.ResultBatch;
+import org.skyshard.executor.aggregate.accumulator.StateDefinition;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowBatch.Runs;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.operator.SubsetRowBatch;
+import org.skyshard.plan.AggregateCall;
+
+/** The groups of a batch of whole clusters. It is valid as long as the input batch and the lease are. */
+final class ClusteredResultBatch extends ResultBatch {
+    /** Up to this share of the rows, listing those of the requested groups costs less than aggregating all. */
+    private static final double MAXIMUM_SUBSET_FRACTION = 0.15;
+
+    private final AggregateLayout layout;
+    private final int clusteredColumn;
+    private final RunDeduplicator[] deduplicators;
+    private final RowBatch input;
+    private final ClusterGroups groups;
+    private final ArrayLease lease;
+    private final Accumulator[] accumulators;
+
+    /** {@code deduplicators} has an element for each DISTINCT state. */
+    ClusteredResultBatch(
+            AggregateLayout layout,
+            int clusteredColumn,
+            RunDeduplicator[] deduplicators,
+            RowBatch input,
+            ClusterGroups groups,
+            ArrayLease lease) {
+        super(groups.count(), layout.getOutputColumnCount());
+        this.layout = layout;
+        this.clusteredColumn = clusteredColumn;
+        this.deduplicators = deduplicators;
+        this.input = input;
+        this.groups = groups;
+        this.lease = lease;
+        accumulators = new Accumulator[layout.getStates().size()];
+    }
+
+    @Override
+    public @Nullable Runs getRuns(int index) {
+        boolean clustered =
+                index < layout.getKeyCount() && layout.getKeyColumns().get(index) == clusteredColumn;
+        return clustered ? groups.clusterGroups() : null;
+    }
+
+    @Override
+    public ColumnVector computeColumn(int index, Selection rows) {
+        if (index < layout.getKeyCount()) {
+            return gatherKeys(layout.getKeyColumns().get(index), rows);
+        }
+        if (layout.getCall(index).getConstantInGroup()) {
+            return gatherKeys(layout.getCall(index).getArgumentColumns(0), rows);
+        }
+        int state = layout.getStateIndex(index);
+        StateDefinition definition = layout.getStates().get(state);
+        if (accumulators[state] == null) {
+            // A subset is aggregated again for each call, which costs more than summing all rows once.
+            boolean sharedSums =
+                    definition.isAdditive() && definition.getCalls().size() > 1;
+            int positionCount =
+                    sharedSums || rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
+            if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
+                return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
+            }
+            List<ColumnVector> arguments = definition.getArguments(input);
+            long[] valid = definition.applyFilter(input, groups.rows(), lease);
+            if (definition.isDistinct()) {
+                deduplicators[state].excludeDuplicates(arguments, groups.rows(), groups.grouping(), valid, lease);
+            }
+            accumulators[state] = definition.createAccumulatorIgnoringDistinct(groups.count());
+            accumulators[state].addOnlyRows(arguments, groups.rows(), groups.grouping(), valid, lease);
+        }
+        return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
+    }
+
+    /** Reads only the rows of some groups, so that even the argument's expression is not evaluated for the others. */
+    private ColumnVector aggregateSubset(
+            StateDefinition definition, AggregateCall call, Selection subset, int positionCount) {
+        int[] rows = new int[positionCount];
+        Segments segments = groups.listRows(subset, input.getSelection().getBitmap(), rows);
+        long[] bitmap = Bitmaps.allocate(input.getRowCount());
+        for (int i = 0; i < segments.getPositionCount(); i++) {
+            Bitmaps.set(bitmap, rows[i]);
+        }
+        RowBatch batch = new SubsetRowBatch(input, new RowSelection().setBitmap(bitmap, input.getRowCount()));
+        return definition.aggregateSegments(call, batch, rows, segments);
+    }
+
+    private ColumnVector gatherKeys(int column, Selection rows) {
+        int count = rows.getCount();
+        int[] positions = Indexes.gatherElements(groups.starts(), rows.getRows(), count);
+        int[] sampleRows = groups.rows().isDense()
+                ? positions
+                : Indexes.gatherElements(groups.rows().getRows(), positions, count);
+        long[] bitmap = Bitmaps.allocate(input.getRowCount());
+        for (int i = 0; i < count; i++) {
+            Bitmaps.set(bitmap, sampleRows[i]);
+        }
+        ColumnVector keys = Vectors.gather(
+                input.getColumn(column, new RowSelection().setBitmap(bitmap, input.getRowCount())), sampleRows, count);
+        // Adding zero turns -0.0 into 0.0.
+        for (int i = 0; keys instanceof DoubleColumn(double[] values) && i < count; i++) {
+            values[i] += 0.0;
+        }
+        for (int i = 0; keys instanceof FloatColumn(float[] values) && i < count; i++) {
+            values[i] += 0.0f;
+        }
+        return keys;
+    }
+}

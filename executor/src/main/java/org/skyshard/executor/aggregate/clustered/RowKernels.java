@@ -1,0 +1,32 @@
+package org.skyshard.executor.aggregate.clustered;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Bitmaps;
+
+/** Vector loops over small integer codes. */
+final class RowKernels {
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int LANES = INTS.length();
+
+    private RowKernels() {}
+
+    /** Returns the bitmap of the first {@code count} codes that equal {@code code}. */
+    static long[] findCode(int[] codes, int count, int code) {
+        long[] bitmap = Bitmaps.allocate(count);
+        for (int word = 0; word < count >>> 6; word++) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += LANES) {
+                bits |= IntVector.fromArray(INTS, codes, (word << 6) + i)
+                                .eq(code)
+                                .toLong()
+                        << i;
+            }
+            bitmap[word] = bits;
+        }
+        for (int i = count & -Long.SIZE; i < count; i++) {
+            bitmap[i >>> 6] |= (codes[i] == code ? 1L : 0) << i;
+        }
+        return bitmap;
+    }
+}

@@ -1,0 +1,72 @@
+package org.skyshard.executor.aggregate.input;
+
+import java.util.Arrays;
+
+/** Arrays of row or group indexes. */
+public final class Indexes {
+    private static final int[] IDENTITY = createSequence(0, (1 << 17) + 1);
+
+    private Indexes() {}
+
+    /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
+    public static int[] getIdentity(int count) {
+        return count <= IDENTITY.length ? IDENTITY : createSequence(0, count);
+    }
+
+    /** Writes {@code values[indexes[i]]} for each i below {@code count}, where the indexes are ascending and distinct. */
+    public static void gatherAscending(long[] values, int[] indexes, int count, long[] output) {
+        if (count > 0 && indexes[count - 1] - indexes[0] == count - 1) {
+            System.arraycopy(values, indexes[0], output, 0, count);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
+    }
+
+    /** Returns {@code first, first + 1, ...}, with {@code count} elements. */
+    public static int[] createSequence(int first, int count) {
+        int[] indexes = new int[count];
+        for (int i = 0; i < count; i++) {
+            indexes[i] = first + i;
+        }
+        return indexes;
+    }
+
+    /** Returns {@code length} elements: i at index {@code indexes[i]}, for each i below {@code count}, and -1 elsewhere. */
+    public static int[] invertPermutation(int[] indexes, int count, int length) {
+        int[] inverse = new int[length];
+        Arrays.fill(inverse, -1);
+        for (int i = 0; i < count; i++) {
+            inverse[indexes[i]] = i;
+        }
+        return inverse;
+    }
+
+    /** Returns {@code values[indexes[i]]} for each i below {@code count}. */
+    public static int[] gatherElements(int[] values, int[] indexes, int count) {
+        int[] gathered = new int[count];
+        for (int i = 0; i < count; i++) {
+            gathered[i] = values[indexes[i]];
+        }
+        return gathered;
+    }
+
+    /** Returns how often each ID below {@code idCount} occurs among the first {@code count}. */
+    static int[] countOccurrences(int[] ids, int count, int idCount) {
+        int[] occurrences = new int[idCount];
+        for (int i = 0; i < count; i++) {
+            occurrences[ids[i]]++;
+        }
+        return occurrences;
+    }
+
+    /** Returns the first index in [start, end) whose element exceeds {@code limit}, or {@code end}. */
+    public static int findFirstGreater(int[] values, int start, int end, int limit) {
+        int index = start;
+        while (index < end && values[index] <= limit) {
+            index++;
+        }
+        return index;
+    }
+}

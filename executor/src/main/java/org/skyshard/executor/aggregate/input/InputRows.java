@@ -1,0 +1,262 @@
+package org.skyshard.executor.aggregate.input;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.Selection;
+
+/**
+ * The rows of a batch that an aggregate reads. A row's index in this list is its <em>position</em>; accumulators work
+ * on arrays and bitmaps that are indexed by position.
+ */
+public final class InputRows {
+    /** From this fraction of selected rows on, processing the others too costs less than gathering. */
+    private static final double MINIMUM_DENSE_FRACTION = 0.6;
+
+    private static final int UNKNOWN_ROW_COUNT = -1;
+
+    private final @Nullable Selection selection;
+    private final int count;
+    private final int batchRowCount;
+    private final boolean dense;
+    private int @Nullable [] rows;
+
+    private InputRows(@Nullable Selection selection, int @Nullable [] rows, int count, int batchRowCount) {
+        this.selection = selection;
+        this.rows = rows;
+        this.count = count;
+        this.batchRowCount = batchRowCount;
+        dense = count == batchRowCount;
+    }
+
+    /** Returns the selected rows, in ascending order. */
+    public static InputRows createFromSelection(Selection selection, int batchRowCount) {
+        return new InputRows(selection, null, selection.getCount(), batchRowCount);
+    }
+
+    /** Returns the selected rows or, if most are selected, all rows with the others invalid. */
+    public static InputRows createForRuns(RowBatch batch) {
+        Selection selection = batch.getSelection();
+        return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
+                ? new InputRows(selection, null, batch.getRowCount(), batch.getRowCount())
+                : createFromSelection(selection, batch.getRowCount());
+    }
+
+    /** Returns the first {@code count} elements of {@code rows}, which are in any order. */
+    public static InputRows createFromList(int[] rows, int count) {
+        return new InputRows(null, rows, count, UNKNOWN_ROW_COUNT);
+    }
+
+    /** Returns true if each position is its row. */
+    public boolean isDense() {
+        return dense;
+    }
+
+    public int getRow(int position) {
+        return dense ? position : getRows()[position];
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    public int[] getRows() {
+        if (rows == null) {
+            rows = dense && count > Objects.requireNonNull(selection).getCount()
+                    ? Indexes.getIdentity(count)
+                    : Objects.requireNonNull(selection).getRows();
+        }
+        return rows;
+    }
+
+    /** Converts a bitmap of rows to a new bitmap of positions, of which only selected ones are set. */
+    public long[] gatherBits(long[] rowBits) {
+        long[] bits = new long[Bitmaps.getWordCount(count) + 1];
+        if (selection == null) {
+            Bitmaps.orRows(rowBits, false, getRows(), 0, bits, 0, count);
+            return bits;
+        }
+        long[] selected = selection.getBitmap();
+        if (dense) {
+            for (int word = 0; word < bits.length - 1; word++) {
+                bits[word] = rowBits[word] & selected[word];
+            }
+            return bits;
+        }
+        int position = 0;
+        for (int word = 0; position < count; word++) {
+            long packed = Long.compress(rowBits[word], selected[word]);
+            bits[position >>> 6] |= packed << position;
+            bits[(position >>> 6) + 1] |= packed >>> 1 >>> ~position;
+            position += Long.bitCount(selected[word]);
+        }
+        return bits;
+    }
+
+    /** Returns a bitmap of the positions whose rows are selected, with a clear word to spare. */
+    public long[] createValidBitmap(ArrayLease lease) {
+        if (!dense || selection == null || selection.getCount() == count) {
+            return createFullBitmap(count, lease);
+        }
+        int wordCount = Bitmaps.getWordCount(count);
+        long[] bits = lease.takeLongs(wordCount);
+        System.arraycopy(selection.getBitmap(), 0, bits, 0, wordCount);
+        bits[wordCount] = 0;
+        return bits;
+    }
+
+    /** Returns a bitmap of {@code count} set bits, with a clear word to spare. */
+    public static long[] createFullBitmap(int count, ArrayLease lease) {
+        long[] bits = lease.takeLongs(Bitmaps.getWordCount(count));
+        Arrays.fill(bits, 0, count >>> 6, -1L);
+        bits[count >>> 6] = (1L << count) - 1;
+        bits[(count >>> 6) + 1] = 0;
+        return bits;
+    }
+
+    /** Clears the positions in {@code valid} at which the column is NULL. */
+    public void excludeNulls(ColumnVector column, long[] valid) {
+        switch (column) {
+            case FloatColumn _, DoubleColumn _ -> {
+                try (ArrayLease lease = new ArrayLease()) {
+                    Addends.gatherComponents(column, this, valid, lease);
+                }
+            }
+            case BooleanColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);
+            case IntColumn(int[] _, long[] nulls) -> excludeRows(nulls, valid);
+            case LongColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);
+            case DecimalColumn(long[] _, long[] _, long[] nulls) -> excludeRows(nulls, valid);
+            case BytesColumn(int[] codes, BytesDictionary _) -> {
+                int[] indexes = getRows();
+                for (int i = 0; i < count; i++) {
+                    valid[i >>> 6] &= ~((long) (codes[indexes[i]] >>> 31) << i);
+                }
+            }
+        }
+    }
+
+    /** Returns the values of a REAL or DOUBLE column by position, with padding. The caller must not modify them. */
+    public double[] gatherDoubles(ColumnVector column, ArrayLease lease) {
+        double[] doubles = lease.takeDoubles(count);
+        if (column instanceof FloatColumn(float[] values)) {
+            ValueKernels.widenFloats(gatherValues(values, lease.takeFloats(count)), 0, count, doubles);
+            return doubles;
+        }
+        return gatherValues(((DoubleColumn) column).values(), doubles);
+    }
+
+    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
+    public float[] gatherValues(float[] values, float[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
+    }
+
+    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
+    public double[] gatherValues(double[] values, double[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
+    }
+
+    /** As {@link #gatherValues(float[], float[])}. */
+    public int[] gatherValues(int[] values, int[] buffer) {
+        if (dense && values.length >= count + ArrayLease.PADDING) {
+            return values;
+        }
+        if (dense) {
+            System.arraycopy(values, 0, buffer, 0, count);
+        } else if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else {
+            int[] indexes = getRows();
+            for (int i = 0; i < count; i++) {
+                buffer[i] = values[indexes[i]];
+            }
+        }
+        return buffer;
+    }
+
+    /** Reads a BOOLEAN, integer or TIMESTAMP column, and clears its NULL positions in {@code valid}. */
+    public void gatherLongs(ColumnVector column, long[] output, long[] valid) {
+        if (column instanceof IntColumn(int[] values, long[] _)) {
+            gatherIntegers(values, output);
+        } else if (column instanceof LongColumn(long[] values, long[] _)) {
+            gatherLongs(values, output);
+        } else {
+            long[] bits = gatherBits(((BooleanColumn) column).values());
+            for (int i = 0; i < count; i++) {
+                output[i] = bits[i >>> 6] >>> i & 1;
+            }
+        }
+        excludeNulls(column, valid);
+    }
+
+    private void gatherIntegers(int[] values, long[] output) {
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] source = gatherValues(values, lease.takeInts(count));
+            for (int i = 0; i < count; i++) {
+                output[i] = source[i];
+            }
+        }
+    }
+
+    private void gatherLongs(long[] values, long[] output) {
+        if (dense) {
+            System.arraycopy(values, 0, output, 0, count);
+            return;
+        }
+        if (selection != null) {
+            CompressKernels.compressValues(values, selection, batchRowCount, output);
+            return;
+        }
+        int[] indexes = getRows();
+        for (int i = 0; i < count; i++) {
+            output[i] = values[indexes[i]];
+        }
+    }
+
+    private void excludeRows(long @Nullable [] rowBits, long[] valid) {
+        if (rowBits != null) {
+            long[] bits = gatherBits(rowBits);
+            for (int word = 0; word < bits.length; word++) {
+                valid[word] &= ~bits[word];
+            }
+        }
+    }
+}

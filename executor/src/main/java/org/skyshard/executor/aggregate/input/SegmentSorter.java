@@ -1,0 +1,210 @@
+package org.skyshard.executor.aggregate.input;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.sort.RowComparator;
+import org.skyshard.executor.sort.RowSorter;
+import org.skyshard.plan.SortKey;
+
+/** Sorts the rows within each segment of a list, which is fastest for the short segments of light curves. */
+public final class SegmentSorter {
+    /** Up to this length, ranking by comparing all pairs is faster than a radix sort. */
+    private static final int RANKED_LENGTH = 40 * ValueKernels.NARROW_LANES;
+
+    /** Up to this length, a range of equal prefixes is sorted by insertion. */
+    private static final int INSERTION_SORT_LENGTH = 6;
+
+    private SegmentSorter() {}
+
+    /** Returns the rows in the order of the keys within each segment. Ties keep their order. */
+    public static int[] sortSegments(
+            RowBatch batch, List<SortKey> keys, int[] rows, Segments segments, ArrayLease lease) {
+        int count = segments.getPositionCount();
+        int[] sorted = lease.takeInts(count);
+        System.arraycopy(rows, 0, sorted, 0, count);
+        SortKey key = keys.getFirst();
+        ColumnVector column = batch.getColumn(key.getColumn());
+        if (column instanceof BytesColumn || column instanceof DecimalColumn) {
+            IntArrayList ranges = new IntArrayList();
+            for (int segment = 0; segment < segments.count(); segment++) {
+                ranges.addElements(ranges.size(), segments.offsets(), segment, 2);
+            }
+            sortRanges(batch, keys, sorted, ranges);
+            return sorted;
+        }
+
+        int[] prefixes = lease.takeInts(count);
+        boolean tiesAreFinal =
+                computePrefixes(column, key, InputRows.createFromList(rows, count), prefixes) && keys.size() == 1;
+        int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
+        Segments ranked = segments;
+        if (count < segments.count() * (PrefixKernels.PASS_LENGTH / 2L)) {
+            int[] taggedPrefixes = lease.takeInts(count);
+            ranked = joinShortSegments(segments, prefixes, taggedPrefixes, lease);
+            prefixes = taggedPrefixes;
+        }
+        IntArrayList unfinished = new IntArrayList();
+        for (int segment = 0; segment < ranked.count(); segment++) {
+            int start = ranked.offsets()[segment];
+            int end = ranked.offsets()[segment + 1];
+            if (PrefixKernels.isIncreasing(prefixes, start, end)) {
+                continue;
+            }
+            if (end - start > RANKED_LENGTH) {
+                unfinished.add(start);
+                unfinished.add(end);
+                continue;
+            }
+            PrefixKernels.rankPrefixes(prefixes, start, end, ranks);
+            if (!moveDistinctRows(rows, start, end, ranks, sorted)) {
+                moveTiedRows(rows, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
+            }
+        }
+        sortRanges(batch, keys, sorted, unfinished);
+        return sorted;
+    }
+
+    /**
+     * Joins consecutive segments that one pass can rank, since each loop over a segment costs a mispredicted branch. Their tagged prefixes keep them apart.
+     */
+    private static Segments joinShortSegments(
+            Segments segments, int[] prefixes, int[] taggedPrefixes, ArrayLease lease) {
+        int[] offsets = lease.takeInts(segments.count());
+        int joinedCount = 0;
+        for (int segment = 0, joinedStart = 0, tag = PrefixKernels.TAG_COUNT;
+                segment < segments.count();
+                segment++, tag++) {
+            int start = segments.offsets()[segment];
+            int end = segments.offsets()[segment + 1];
+            int startsMask = (joinedStart + PrefixKernels.PASS_LENGTH - end | PrefixKernels.TAG_COUNT - 1 - tag) >> 31;
+            offsets[joinedCount] = start;
+            joinedCount -= startsMask;
+            joinedStart += start - joinedStart & startsMask;
+            tag &= ~startsMask;
+            int position = start;
+            do {
+                PrefixKernels.tagPrefixes(prefixes, position, tag, taggedPrefixes);
+                position += PrefixKernels.PASS_LENGTH;
+            } while (position < end);
+        }
+        offsets[joinedCount] = segments.getPositionCount();
+        return new Segments(offsets, joinedCount);
+    }
+
+    /** Returns true if only equal values have equal prefixes. */
+    private static boolean computePrefixes(ColumnVector column, SortKey key, InputRows rows, int[] prefixes) {
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] valid = rows.createValidBitmap(lease);
+            long[] keys = OrderedKeys.gatherKeys(column, rows, valid, lease);
+            return PrefixKernels.computePrefixes(
+                    keys,
+                    0,
+                    rows.getCount(),
+                    valid,
+                    key.getDescending() ? -1 : 0,
+                    key.getNullsFirst() ? 0 : PrefixKernels.MAXIMUM_PREFIX,
+                    prefixes);
+        }
+    }
+
+    /** Moves each row to its rank, and returns false if there are ties, which lower the sum of the ranks. */
+    private static boolean moveDistinctRows(int[] rows, int start, int end, int[] ranks, int[] sorted) {
+        int rankDeficit = 0;
+        for (int i = 0; i < end - start; i++) {
+            sorted[start + ranks[i]] = rows[start + i];
+            rankDeficit += i - ranks[i];
+        }
+        return rankDeficit == 0;
+    }
+
+    /** Moves the rows that share a rank, of which all but the last were overwritten, and lists their ranges. */
+    private static void moveTiedRows(
+            int[] rows, int start, int end, int[] ranks, int[] sorted, @Nullable IntArrayList ties) {
+        int length = end - start;
+        for (int i = 0; i < length; i++) {
+            int rank = ranks[i];
+            if (rank >= 0 && sorted[start + rank] != rows[start + i]) {
+                int tieEnd = start + rank;
+                for (int block = i; block < length; block += Long.SIZE) {
+                    for (long bits = PrefixKernels.findBetween(ranks, block, length, rank, rank);
+                            bits != 0;
+                            bits &= bits - 1) {
+                        int tied = block + Long.numberOfTrailingZeros(bits);
+                        sorted[tieEnd++] = rows[start + tied];
+                        ranks[tied] = -1;
+                    }
+                }
+                if (ties != null) {
+                    ties.add(start + rank);
+                    ties.add(tieEnd);
+                }
+            }
+        }
+    }
+
+    private static void sortByInsertion(
+            List<SortKey> keys, List<ColumnVector> columns, int[] rows, int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            int row = rows[index];
+            int target = index;
+            for (; target > start && compareRows(keys, columns, rows[target - 1], row) > 0; target--) {
+                rows[target] = rows[target - 1];
+            }
+            rows[target] = row;
+        }
+    }
+
+    private static int compareRows(List<SortKey> keys, List<ColumnVector> columns, int leftRow, int rightRow) {
+        int order = 0;
+        for (int key = 0; order == 0 && key < keys.size(); key++) {
+            order = RowComparator.compareKey(keys.get(key), columns.get(key), leftRow, columns.get(key), rightRow);
+        }
+        return order;
+    }
+
+    /** Sorts the ranges, given as pairs of a start and an end: the long ones in one call of the general sort. */
+    private static void sortRanges(RowBatch batch, List<SortKey> keys, int[] rows, IntArrayList ranges) {
+        if (ranges.isEmpty()) {
+            return;
+        }
+        List<ColumnVector> keyColumns =
+                keys.stream().map(key -> batch.getColumn(key.getColumn())).toList();
+        IntArrayList positions = new IntArrayList();
+        IntArrayList rangeIndexes = new IntArrayList();
+        for (int range = 0; range < ranges.size(); range += 2) {
+            if (ranges.getInt(range + 1) - ranges.getInt(range) <= INSERTION_SORT_LENGTH) {
+                sortByInsertion(keys, keyColumns, rows, ranges.getInt(range), ranges.getInt(range + 1));
+                continue;
+            }
+            for (int position = ranges.getInt(range); position < ranges.getInt(range + 1); position++) {
+                positions.add(position);
+                rangeIndexes.add(range);
+            }
+        }
+        int count = positions.size();
+        if (count == 0) {
+            return;
+        }
+        int[] unsorted = Indexes.gatherElements(rows, positions.elements(), count);
+        List<ColumnVector> columns = new ArrayList<>(List.of(new IntColumn(rangeIndexes.elements(), null)));
+        List<SortKey> allKeys = new ArrayList<>(List.of(SortKey.getDefaultInstance()));
+        for (SortKey key : keys) {
+            columns.add(Vectors.gather(batch.getColumn(key.getColumn()), unsorted, count));
+            allKeys.add(key);
+        }
+        int[] order = RowSorter.sortRows(new Batch(count, columns), RowComparator.renumberKeys(allKeys));
+        for (int i = 0; i < count; i++) {
+            rows[positions.getInt(i)] = unsorted[order[i]];
+        }
+    }
+}

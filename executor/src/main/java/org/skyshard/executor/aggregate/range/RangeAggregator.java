@@ -1,0 +1,197 @@
+package org.skyshard.executor.aggregate.range;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.aggregate.accumulator.Accumulator;
+import org.skyshard.executor.aggregate.accumulator.Grouping;
+import org.skyshard.executor.aggregate.accumulator.StateDefinition;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanTypes;
+
+/** Evaluates one aggregate call over ranges of an ordered list of rows, for window functions. */
+public final class RangeAggregator {
+    private static final int COPIED_ROW_LIMIT = 1 << 16;
+    /** Bounds the work on the scalar path for infinite and extreme values, which visits every row of every frame. */
+    private static final int MAXIMUM_ADDITIVE_WIDTH = 256;
+
+    private static final int MAXIMUM_SCANNED_WIDTH = 96;
+    private static final int MAXIMUM_COPIED_WIDTH = 32;
+
+    private final AggregateCall call;
+    private final StateDefinition definition;
+
+    public RangeAggregator(AggregateCall call) {
+        this.call = call;
+        definition = StateDefinition.defineStates(List.of(call)).getFirst();
+    }
+
+    /** Returns one result for each segment of {@code rows}. */
+    public ColumnVector aggregateSegments(RowBatch batch, int[] rows, Segments segments) {
+        return definition.aggregateSegments(call, batch, rows, segments);
+    }
+
+    /** Returns true if the call's states have a bounded size, so that frames can be composed of them. */
+    public boolean isCombinable() {
+        return definition.isCombinable();
+    }
+
+    /**
+     * Returns one result for each position of {@code rows}, over the union of its disjoint ranges in the list.
+     *
+     * @param commonStates serialized states that belong to every frame of a combinable call
+     */
+    public ColumnVector aggregateRanges(
+            RowBatch batch, int[] rows, List<Ranges> frames, @Nullable Batch commonStates, ExecutionContext context) {
+        int count = frames.getFirst().starts().length;
+        if (!definition.isCombinable()) {
+            boolean slides = SlidingValues.supportsCall(call)
+                    && frames.stream()
+                                    .mapToLong(RangeAggregator::computeMeanWidth)
+                                    .sum()
+                            > MAXIMUM_COPIED_WIDTH;
+            return slides
+                    ? new SlidingValues(call, batch, rows, count).aggregateFrames(frames)
+                    : aggregateEachFrame(batch, rows, frames, context);
+        }
+        int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
+        try (ArrayLease lease = new ArrayLease()) {
+            Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
+                    ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
+                    : accumulateByParts(batch, rows, frames);
+            for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
+                StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
+                for (int group = 0; group < count; group++) {
+                    reader.seekRow(state);
+                    accumulator.mergeState(group, reader);
+                }
+            }
+            return accumulator.computeResults(call, Indexes.getIdentity(count), count);
+        }
+    }
+
+    private Accumulator accumulateByParts(RowBatch batch, int[] rows, List<Ranges> frames) {
+        int count = frames.getFirst().starts().length;
+        // Groups [0, count) are the results. Each list of ranges has one block of prefixes and one of suffixes.
+        Accumulator accumulator = definition.createAccumulator(Math.multiplyExact(count, 1 + 2 * frames.size()));
+        int firstGroup = count;
+        for (Ranges ranges : frames) {
+            for (int block = 0; block < 2; block++) {
+                Grouping grouping =
+                        Grouping.createFromIds(Indexes.createSequence(firstGroup + block * count, count), count);
+                definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
+            }
+            combineRanges(accumulator, ranges, firstGroup, firstGroup + count);
+            firstGroup += 2 * count;
+        }
+        return accumulator;
+    }
+
+    private Accumulator accumulateAsRuns(RowBatch batch, int[] rows, Ranges ranges, ArrayLease lease) {
+        int count = ranges.starts().length;
+        int[] ends = lease.takeInts(count);
+        for (int i = 0; i < count; i++) {
+            ends[i] = Math.max(ranges.starts()[i], ranges.ends()[i]);
+        }
+        Grouping grouping = Grouping.createFromFrames(count, ranges.starts(), ends);
+        return definition.accumulateRows(batch, InputRows.createFromList(rows, count), grouping, count, lease);
+    }
+
+    private static long computeMeanWidth(Ranges ranges) {
+        long totalWidth = 0;
+        for (int i = 0; i < ranges.starts().length; i++) {
+            totalWidth += Math.max(0, ranges.ends()[i] - ranges.starts()[i]);
+        }
+        return totalWidth / ranges.starts().length;
+    }
+
+    /**
+     * Expresses each range as a suffix that ends at a split position and a prefix that starts there. The split moves
+     * only when a range starts beyond it, so each position joins at most one suffix and one prefix: the work is linear
+     * for any frame width, and needs no subtraction.
+     */
+    private static void combineRanges(Accumulator accumulator, Ranges ranges, int prefixes, int suffixes) {
+        int count = ranges.starts().length;
+        IntArrayList targets = new IntArrayList(4 * count);
+        IntArrayList sources = new IntArrayList(4 * count);
+        int split = 0;
+        int prefixEnd = 1;
+        for (int i = 0; i < count; i++) {
+            int start = ranges.starts()[i];
+            int end = ranges.ends()[i];
+            if (start >= end) {
+                continue;
+            }
+            if (start >= split) {
+                for (int position = end - 2; position >= start; position--) {
+                    targets.add(suffixes + position);
+                    sources.add(suffixes + position + 1);
+                }
+                split = end;
+                prefixEnd = end + 1;
+            }
+            for (; prefixEnd < end; prefixEnd++) {
+                targets.add(prefixes + prefixEnd);
+                sources.add(prefixes + prefixEnd - 1);
+            }
+            targets.add(i);
+            sources.add(suffixes + start);
+            if (end > split) {
+                targets.add(i);
+                sources.add(prefixes + end - 1);
+            }
+        }
+        accumulator.combineGroups(targets.elements(), sources.elements(), targets.size());
+    }
+
+    /** Copies the row indexes of each frame that differs from the previous one: the work is the sum of their widths. */
+    private ColumnVector aggregateEachFrame(RowBatch batch, int[] rows, List<Ranges> frames, ExecutionContext context) {
+        int count = frames.getFirst().starts().length;
+        ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        int[] resultIndexes = new int[count];
+        IntArrayList frameRows = new IntArrayList();
+        IntArrayList offsets = IntArrayList.of(0);
+        int frameCount = 0;
+        for (int i = 0; i < count; i++) {
+            if (i == 0 || !repeatsFrame(frames, i)) {
+                for (Ranges ranges : frames) {
+                    int length = Math.max(0, ranges.ends()[i] - ranges.starts()[i]);
+                    frameRows.addElements(frameRows.size(), rows, ranges.starts()[i], length);
+                }
+                offsets.add(frameRows.size());
+                frameCount++;
+            }
+            resultIndexes[i] = frameCount - 1;
+            if (offsets.size() > 1 && (frameRows.size() >= COPIED_ROW_LIMIT || i == count - 1)) {
+                context.checkCancelled();
+                Segments segments = new Segments(offsets.elements(), offsets.size() - 1);
+                results.appendRange(aggregateSegments(batch, frameRows.elements(), segments), 0, segments.count());
+                frameRows.clear();
+                offsets.size(1);
+            }
+        }
+        return Vectors.gather(results.build(), resultIndexes, count);
+    }
+
+    private static boolean repeatsFrame(List<Ranges> frames, int position) {
+        for (Ranges ranges : frames) {
+            if (ranges.starts()[position] != ranges.starts()[position - 1]
+                    || ranges.ends()[position] != ranges.ends()[position - 1]) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

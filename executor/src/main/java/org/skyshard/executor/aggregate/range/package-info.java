@@ -1,0 +1,2 @@
+/** Aggregation over overlapping row ranges, for window frames. */
+package org.skyshard.executor.aggregate.range;

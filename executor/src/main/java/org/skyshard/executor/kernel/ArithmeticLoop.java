@@ -1,7 +1,0 @@
-package org.skyshard.executor.kernel;
-
-/** The generated loop of an {@link ArithmeticProgram}. */
-public interface ArithmeticLoop {
-    /** Each input is a {@code float[]} or a {@code double[]}, as the program's loads require. */
-    void computeRows(Object[] inputs, double[] constants, int rowCount, double[] results);
-}

@@ -1,0 +1,2 @@
+/** Kernels for arithmetic, casts, transcendental functions and geometry. */
+package org.skyshard.executor.kernel.numeric;

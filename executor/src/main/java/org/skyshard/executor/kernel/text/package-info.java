@@ -1,0 +1,2 @@
+/** Kernels for string functions. */
+package org.skyshard.executor.kernel.text;

@@ -1,0 +1,167 @@
+package org.skyshard.ingest.unit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.proto.FileColumns;
+import org.skyshard.ingest.proto.FileInspection;
+import org.skyshard.ingest.proto.InputSplit;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.ColumnNames;
+import org.skyshard.ingest.reader.DateOrder;
+import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.reader.FileSplit;
+import org.skyshard.ingest.reader.HivePartitions;
+import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.storage.proto.TableEntry;
+import org.skyshard.storage.release.TableEntries;
+
+/** Converts input files and their layouts to and from messages. */
+public final class InputSplits {
+    private static final int SOURCE_ROW_BITS = 40;
+
+    private InputSplits() {}
+
+    /** Returns a split without rows that identifies the file's present contents by size and modification time. */
+    public static InputSplit describeFile(int table, TableFile file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
+            return InputSplit.newBuilder()
+                    .setTable(table)
+                    .setPath(file.path().toString())
+                    .setName(file.name())
+                    .setFileSize(attributes.size())
+                    .setModifiedMillis(attributes.lastModifiedTime().toMillis())
+                    .build();
+        } catch (IOException e) {
+            throw file.createError(
+                    "cannot access " + file.path() + "; the coordinator and all workers must see the same files");
+        }
+    }
+
+    public static void checkUnchanged(InputSplit split) {
+        InputSplit present = describeFile(split.getTable(), getFile(split));
+        if (present.getFileSize() != split.getFileSize() || present.getModifiedMillis() != split.getModifiedMillis()) {
+            throw getFile(split)
+                    .createError(
+                            "the file changed during the load, or differs between machines in size or modification time");
+        }
+    }
+
+    public static TableFile getFile(InputSplit split) {
+        return new TableFile(Path.of(split.getPath()), split.getName());
+    }
+
+    public static FileSplit toFileSplit(InputSplit split) {
+        return new FileSplit(
+                split.getFirstRow(),
+                split.getRowCount(),
+                split.getStartByte(),
+                split.getEndByte(),
+                split.getDecimalComma(),
+                DateOrder.values()[split.getDateOrder()],
+                split.getRowGroupRowCount());
+    }
+
+    /** See {@link TableFiles#read}. */
+    public static void readSplit(InputSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        HivePartitions.readSplit(
+                getFile(split), toFileSplit(split), columns, split.getPartitionColumnsList(), consumer);
+    }
+
+    /** Returns a message that holds only the columns. */
+    public static TableEntry toEntry(List<ColumnSchema> columns) {
+        return TableEntries.toEntry(new TableSchema("", TableKind.ATTACHED, "", columns, 0, 0, 0, "", 0, List.of()));
+    }
+
+    public static long countRows(UnitRequest unit) {
+        return unit.getSplitsList().stream().mapToLong(InputSplit::getRowCount).sum();
+    }
+
+    /** Returns the <em>source</em> of a row of a unit's splits: a number that identifies it, in input order. */
+    public static long getSource(int unit, long unitRow) {
+        return (long) unit << SOURCE_ROW_BITS | unitRow;
+    }
+
+    /** Returns the split that holds a source, with that row as its first row. */
+    public static InputSplit findSource(List<UnitRequest> units, long source) {
+        long row = source & ((1L << SOURCE_ROW_BITS) - 1);
+        for (InputSplit split : units.get((int) (source >>> SOURCE_ROW_BITS)).getSplitsList()) {
+            if (row < split.getRowCount()) {
+                return split.toBuilder().setFirstRow(split.getFirstRow() + row).build();
+            }
+            row -= split.getRowCount();
+        }
+        throw new IllegalArgumentException("no split holds source " + source);
+    }
+
+    /** The unit of the phase INSPECT. It adds those of the table's {@code partitionColumns} that a file lacks. */
+    public static UnitResult inspectFiles(UnitRequest unit, List<ColumnSchema> partitionColumns) {
+        UnitResult.Builder result = UnitResult.newBuilder();
+        FileColumns previousColumns = FileColumns.getDefaultInstance();
+        for (InputSplit file : unit.getSplitsList()) {
+            checkUnchanged(file);
+            FileLayout layout = TableFiles.inspect(getFile(file));
+            List<String> storedNames = ColumnNames.getNames(layout.columns());
+            List<ColumnSchema> addedColumns = partitionColumns.stream()
+                    .filter(column -> ColumnNames.find(storedNames, column.name()) < 0)
+                    .toList();
+            FileColumns columns = FileColumns.newBuilder()
+                    .setSchema(toEntry(Stream.concat(layout.columns().stream(), addedColumns.stream())
+                            .toList()))
+                    .addAllUntypedColumns(layout.untypedColumns())
+                    .putAllTypeErrors(layout.typeErrors())
+                    .build();
+            FileInspection.Builder inspection = result.addFilesBuilder();
+            if (!columns.equals(previousColumns)) {
+                inspection.setColumns(columns);
+            }
+            previousColumns = columns;
+            joinSplits(layout.splits(), unit.getSplitBytes())
+                    .forEach(split ->
+                            inspection.addSplits(split.addAllPartitionColumns(ColumnNames.getNames(addedColumns))));
+        }
+        return result.build();
+    }
+
+    /** The result has no splits. */
+    public static FileLayout toLayout(FileColumns columns) {
+        return new FileLayout(
+                TableEntries.toSchema(columns.getSchema()).columns(),
+                Set.copyOf(columns.getUntypedColumnsList()),
+                columns.getTypeErrorsMap(),
+                List.of());
+    }
+
+    /** Joins consecutive splits until they have {@code splitBytes}, and omits empty ones. */
+    private static List<InputSplit.Builder> joinSplits(List<FileSplit> splits, long splitBytes) {
+        List<InputSplit.Builder> joined = new ArrayList<>();
+        for (FileSplit split : splits) {
+            if (joined.isEmpty() || split.startByte() - joined.getLast().getStartByte() >= splitBytes) {
+                joined.add(InputSplit.newBuilder()
+                        .setFirstRow(split.firstRow())
+                        .setStartByte(split.startByte())
+                        .setDecimalComma(split.decimalComma())
+                        .setDateOrder(split.dateOrder().ordinal()));
+            }
+            InputSplit.Builder last = joined.getLast();
+            last.setRowCount(last.getRowCount() + split.rowCount())
+                    .setEndByte(split.endByte())
+                    .setRowGroupRowCount(Math.max(last.getRowGroupRowCount(), split.rowGroupRowCount()));
+        }
+        joined.removeIf(split -> split.getRowCount() == 0);
+        return joined;
+    }
+}

@@ -1,0 +1,2 @@
+/** The planner's inputs and its output. */
+package org.skyshard.planner.api;

@@ -1,0 +1,162 @@
+package org.skyshard.planner.typing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+import org.skyshard.planner.scalar.Types;
+
+/** Checks operand types and inserts the implicit conversions. Failures throw {@link InvalidCallException}. */
+public final class Coercions {
+    private Coercions() {}
+
+    public static void checkArgumentCount(String name, int count, int minimum, int maximum) {
+        if (count < minimum || count > maximum) {
+            String expected = minimum == maximum
+                    ? String.valueOf(minimum)
+                    : maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " to " + maximum;
+            throw new InvalidCallException(name + " takes " + expected + " argument(s), not " + count);
+        }
+    }
+
+    /** Returns the numeric value unchanged, with a NULL literal typed as INTEGER. */
+    public static Scalar requireNumber(String name, Scalar value) {
+        if (value.type() == Types.NULL) {
+            return Constant.createNull(ValueType.INTEGER);
+        }
+        if (!Types.isNumeric(value.type())) {
+            throw createTypeError(name, "a number", value);
+        }
+        return value;
+    }
+
+    public static Scalar toDouble(String name, Scalar value) {
+        return Scalars.cast(requireNumber(name, value), ValueType.DOUBLE);
+    }
+
+    public static Scalar toBigint(String name, Scalar value) {
+        if (value.type() != Types.NULL && !Types.isInteger(value.type())) {
+            throw createTypeError(name, "an integer", value);
+        }
+        return Scalars.cast(value, ValueType.BIGINT);
+    }
+
+    public static Scalar requireType(String name, Scalar value, ValueType type) {
+        if (value.type() != Types.NULL && value.type() != type) {
+            throw createTypeError(name, "a " + type, value);
+        }
+        return Scalars.cast(value, type);
+    }
+
+    /** Accepts a BOOLEAN, or a bare CONTAINS or INTERSECTS, whose 1 or 0 is a converted BOOLEAN. */
+    public static Scalar toCondition(String name, Scalar value) {
+        Call cast = Scalars.matchCall(value, Function.CAST);
+        boolean isFlag = cast != null
+                && cast.type() == ValueType.INTEGER
+                && cast.getArgument(0).type() == ValueType.BOOLEAN;
+        return cast != null && isFlag ? cast.getArgument(0) : requireType(name, value, ValueType.BOOLEAN);
+    }
+
+    /** Converts numbers to the type in which arithmetic on all of them is done. */
+    public static List<Scalar> toArithmetic(String name, List<Scalar> operands) {
+        List<Scalar> numbers = unify(
+                name, operands.stream().map(value -> requireNumber(name, value)).toList());
+        ValueType type = Types.getArithmeticType(numbers.getFirst().type());
+        return operands.stream().map(value -> Scalars.cast(value, type)).toList();
+    }
+
+    /** Converts the values to one type. A string literal takes the type of the other values. */
+    public static List<Scalar> unify(String name, List<Scalar> values) {
+        return unify(name, values, false);
+    }
+
+    /** As {@link #unify}, but a BOOLEAN also compares with an integer, as 1 or 0. The result type is never NULL. */
+    public static List<Scalar> unifyForComparison(String name, List<Scalar> values) {
+        return unify(name, values, true);
+    }
+
+    public static Scalar compare(Function comparison, Scalar left, Scalar right) {
+        return new Call(comparison, ValueType.BOOLEAN, unifyForComparison("a comparison", List.of(left, right)));
+    }
+
+    /** Compares two rows: all pairs for equality, and lexicographically otherwise. */
+    public static Scalar compareRows(Function comparison, List<Scalar> left, List<Scalar> right) {
+        if (left.size() != right.size()) {
+            throw new InvalidCallException("cannot compare " + left.size() + " value(s) with " + right.size());
+        }
+        Scalar result = compare(comparison, left.getLast(), right.getLast());
+        for (int index = left.size() - 2; index >= 0; index--) {
+            Scalar first = left.get(index);
+            Scalar second = right.get(index);
+            result = switch (comparison) {
+                case EQUAL, IS_NOT_DISTINCT_FROM -> Scalars.conjoin(compare(comparison, first, second), result);
+                case NOT_EQUAL -> Scalars.disjoin(compare(comparison, first, second), result);
+                default -> {
+                    boolean less = comparison == Function.LESS || comparison == Function.LESS_OR_EQUAL;
+                    yield Scalars.disjoin(
+                            compare(less ? Function.LESS : Function.GREATER, first, second),
+                            Scalars.conjoin(compare(Function.EQUAL, first, second), result));
+                }
+            };
+        }
+        return result;
+    }
+
+    static Scalar castExplicitly(Scalar value, ValueType type) {
+        ValueType source = value.type();
+        boolean involvesTimestamp = (source == ValueType.TIMESTAMP) != (type == ValueType.TIMESTAMP);
+        if (involvesTimestamp && source != Types.NULL && source != ValueType.VARCHAR && type != ValueType.VARCHAR) {
+            throw new InvalidCallException("cannot cast " + source + " to " + type);
+        }
+        return Scalars.cast(value, type);
+    }
+
+    private static List<Scalar> unify(String name, List<Scalar> values, boolean forComparison) {
+        ValueType type = Types.NULL;
+        boolean hasStringLiteral = false;
+        for (Scalar value : values) {
+            if (value instanceof Constant && value.type() == ValueType.VARCHAR) {
+                hasStringLiteral = true;
+                continue;
+            }
+            ValueType common = Types.findCommonType(type, value.type());
+            if (common == null && forComparison) {
+                common = Types.findCommonType(toInteger(type), toInteger(value.type()));
+            }
+            if (common == null) {
+                throw new InvalidCallException(name + " cannot combine " + type + " and " + value.type());
+            }
+            type = common;
+        }
+        if (type == Types.NULL && (hasStringLiteral || forComparison)) {
+            type = ValueType.VARCHAR;
+        }
+        List<Scalar> converted = new ArrayList<>();
+        for (Scalar value : values) {
+            boolean isStringLiteral = value instanceof Constant && value.type() == ValueType.VARCHAR;
+            converted.add(isStringLiteral ? convertLiteral((Constant) value, type) : Scalars.cast(value, type));
+        }
+        return converted;
+    }
+
+    public static Scalar convertLiteral(Constant text, ValueType type) {
+        Scalar converted = Simplifier.simplify(Scalars.cast(text, type));
+        if (!(converted instanceof Constant)) {
+            throw new InvalidCallException("'" + text.value() + "' is not a valid " + type);
+        }
+        return converted;
+    }
+
+    private static ValueType toInteger(ValueType type) {
+        return type == ValueType.BOOLEAN ? ValueType.INTEGER : type;
+    }
+
+    private static InvalidCallException createTypeError(String name, String expected, Scalar value) {
+        return new InvalidCallException(name + " needs " + expected + ", not " + Types.getName(value.type()));
+    }
+}

@@ -1,0 +1,118 @@
+package org.skyshard.planner.typing;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
+import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.QueryText;
+import org.skyshard.planner.syntax.SqlErrors;
+
+/** Binds literals, type names and the expressions that must be constant. */
+public final class Literals {
+    private static final int DECIMAL_PRECISION = 38;
+
+    private Literals() {}
+
+    public static Scalar bindLiteral(QueryText text, SqlLiteral literal) {
+        if (literal instanceof SqlNumericLiteral number) {
+            return bindNumber(text.getNumber(number), number.isExact());
+        }
+        if (literal instanceof SqlUnknownLiteral timestamp) {
+            return Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);
+        }
+        return switch (literal.getTypeName()) {
+            case NULL -> Constant.createNull(Types.NULL);
+            case BOOLEAN -> literal.getValue() == null ? Constant.UNKNOWN : Constant.of(literal.booleanValue());
+            case CHAR -> Constant.of(literal.getValueAs(String.class));
+            default ->
+                throw new InvalidCallException("literals of type " + literal.getTypeName() + " are not supported");
+        };
+    }
+
+    public static Scalar bindCast(QueryText text, Scalar value, SqlNode typeNode) {
+        String name =
+                typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
+        if (typeNode instanceof SqlDataTypeSpec type
+                && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
+                && basic.getScale() > 0
+                && text.getNumber(basic.getScale()).signum() > 0) {
+            Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
+            return Scalars.apply(
+                    Function.ROUND,
+                    number,
+                    Constant.of(text.getNumber(basic.getScale()).longValue()));
+        }
+        if (name.equalsIgnoreCase("DATE")) {
+            return TimestampFunctions.truncateTimestamp(
+                    CalendarUnit.DAY, Coercions.castExplicitly(value, ValueType.TIMESTAMP));
+        }
+        ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
+            case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
+            case "SMALLINT", "INT2" -> ValueType.SMALLINT;
+            case "INTEGER", "INT4" -> ValueType.INTEGER;
+            case "BIGINT", "INT8", "LONG" -> ValueType.BIGINT;
+            case "REAL", "FLOAT4" -> ValueType.REAL;
+            case "DOUBLE", "FLOAT", "FLOAT8" -> ValueType.DOUBLE;
+            case "DECIMAL", "HUGEINT" -> ValueType.DECIMAL;
+            case "CHAR", "VARCHAR", "TEXT", "STRING" -> ValueType.VARCHAR;
+            case "TIMESTAMP" -> ValueType.TIMESTAMP;
+            default ->
+                throw new InvalidCallException("unknown type " + name + "; the types are BOOLEAN, SMALLINT, INTEGER,"
+                        + " BIGINT, REAL, DOUBLE, DECIMAL, VARCHAR and TIMESTAMP");
+        };
+        return Coercions.castExplicitly(value, type);
+    }
+
+    public static long requireInteger(String name, Scalar value) {
+        if (!(Simplifier.simplify(Coercions.toBigint(name, value)) instanceof Constant(var _, Long integer))) {
+            throw new InvalidCallException(name + " must be a constant integer");
+        }
+        return integer;
+    }
+
+    public static String requireText(String name, Scalar value) {
+        if (!(Simplifier.simplify(value) instanceof Constant(var _, String text))) {
+            throw new InvalidCallException(name + " must be a constant string");
+        }
+        return text;
+    }
+
+    /** Returns the value of TOP, LIMIT or OFFSET. */
+    public static long bindRowCount(QueryText text, @Nullable SqlNode node, long defaultCount) {
+        if (node == null) {
+            return defaultCount;
+        }
+        if (!(node instanceof SqlNumericLiteral number && number.isExact())) {
+            throw SqlErrors.create(node, "a row count must be a non-negative integer");
+        }
+        return text.getNumber(number).min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
+    }
+
+    private static Constant bindNumber(BigDecimal number, boolean isInteger) {
+        if (!isInteger || number.precision() > DECIMAL_PRECISION) {
+            if (Double.isInfinite(number.doubleValue())) {
+                throw new InvalidCallException("the number " + number + " is outside the range of DOUBLE");
+            }
+            return Constant.of(number.doubleValue());
+        }
+        BigInteger integer = number.toBigIntegerExact();
+        if (integer.bitLength() >= Long.SIZE) {
+            return new Constant(ValueType.DECIMAL, integer);
+        }
+        return new Constant(
+                integer.bitLength() < Integer.SIZE ? ValueType.INTEGER : ValueType.BIGINT, integer.longValue());
+    }
+}

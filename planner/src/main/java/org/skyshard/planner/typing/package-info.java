@@ -1,0 +1,2 @@
+/** Literals, type coercion, time arithmetic and physical units. */
+package org.skyshard.planner.typing;

@@ -1,0 +1,43 @@
+package org.skyshard.storage.file;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides whether lookups announce their reads to the operating system, so that they wait in the disk's queue together,
+ * cause no read-ahead, and are known to the I/O scheduler. That costs a system call for each read, so it is done only while
+ * lookups miss the page cache. Thread-safe.
+ */
+public final class ReadAdvisor {
+    /** Reading one cached page takes a few microseconds. */
+    static final long SLOW_READ_NANOS = 60_000;
+
+    /** Preemption slows an occasional cached read too, so a slow read starts only a short trial. */
+    static final long TRIAL_NANOS = Duration.ofMillis(100).toNanos();
+
+    static final long ACTIVE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final LongSupplier clock;
+    private volatile long activeUntilNanos;
+
+    /** @param clock returns monotonic nanoseconds */
+    public ReadAdvisor(LongSupplier clock) {
+        this.clock = clock;
+        activeUntilNanos = clock.getAsLong();
+    }
+
+    public boolean isActive() {
+        return activeUntilNanos - clock.getAsLong() > 0;
+    }
+
+    public void recordRead(long nanos) {
+        if (nanos >= SLOW_READ_NANOS && !isActive()) {
+            activeUntilNanos = clock.getAsLong() + TRIAL_NANOS;
+        }
+    }
+
+    /** Reports a range that the page cache lacks. */
+    void recordMiss() {
+        activeUntilNanos = clock.getAsLong() + ACTIVE_NANOS;
+    }
+}

@@ -1,0 +1,2 @@
+/** Open files and their cache. */
+package org.skyshard.storage.file;

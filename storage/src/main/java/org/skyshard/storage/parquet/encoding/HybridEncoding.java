@@ -1,0 +1,71 @@
+package org.skyshard.storage.parquet.encoding;
+
+import java.util.Arrays;
+
+/** Parquet's RLE/bit-packing hybrid for dictionary codes, preceded by one byte with the bit width. */
+public final class HybridEncoding {
+    /** Shorter repeats stay bit-packed: switching between runs costs the decoder more than the bytes saved. */
+    private static final int MIN_REPEAT_BITS = 256;
+
+    private static final int GROUP_SIZE = 8;
+
+    private HybridEncoding() {}
+
+    public static void encode(long[] codes, int from, int to, ByteSink output) {
+        long union = 1;
+        for (int index = from; index < to; index++) {
+            union |= codes[index];
+        }
+        int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(union);
+        int minimumRepeat = MIN_REPEAT_BITS / bitWidth;
+        output.writeByte(bitWidth);
+        int packedStart = from;
+        int position = from;
+        while (position < to) {
+            int end = position + 1;
+            if (position + minimumRepeat <= to && codes[position + minimumRepeat - 1] == codes[position]) {
+                while (end < to && codes[end] == codes[position]) {
+                    end++;
+                }
+            }
+            if (end - position < minimumRepeat) {
+                position += GROUP_SIZE;
+                continue;
+            }
+            writePackedRun(codes, packedStart, position, bitWidth, output);
+            output.writeVarint((long) (end - position) << 1);
+            output.writePacked(codes, position, position + 1, 1, bitWidth);
+            packedStart = end;
+            position = end;
+        }
+        writePackedRun(codes, packedStart, to, bitWidth, output);
+    }
+
+    /** {@code codes} needs {@link LittleEndian#PADDING} spare elements. */
+    public static void decode(byte[] page, int offset, int count, int[] codes) {
+        int bitWidth = page[offset];
+        ByteCursor cursor = new ByteCursor(page, offset + 1);
+        int decoded = 0;
+        while (decoded < count) {
+            int header = (int) cursor.readVarint();
+            int length = header >>> 1;
+            if ((header & 1) == 0) {
+                int code = LittleEndian.getInt(page, cursor.skip((bitWidth + 7) / 8)) & (1 << bitWidth) - 1;
+                Arrays.fill(codes, decoded, decoded + length, code);
+                decoded += length;
+            } else {
+                DecodeKernels.unpackCodes(
+                        page, cursor.skip(length * bitWidth), bitWidth, codes, decoded, length * GROUP_SIZE);
+                decoded += length * GROUP_SIZE;
+            }
+        }
+    }
+
+    private static void writePackedRun(long[] codes, int from, int to, int bitWidth, ByteSink output) {
+        if (from < to) {
+            int groupCount = Math.ceilDiv(to - from, GROUP_SIZE);
+            output.writeVarint((long) groupCount << 1 | 1);
+            output.writePacked(codes, from, to, groupCount * GROUP_SIZE, bitWidth);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package org.skyshard.storage.parquet.encoding;
+
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+
+/** Assigns dictionary codes to 64-bit words in order of first use. Reusable, by one thread. */
+public final class WordDictionary {
+    /** Keeps a numeric dictionary within 256 KiB, which a scan holds in cache and a lookup reads whole. */
+    private static final int MAX_SIZE = 1 << 15;
+    /** The mean number of uses of an entry below which a dictionary saves too little. */
+    private static final int MIN_USE_COUNT = 4;
+
+    /** Among this many words, a dictionary of MAX_SIZE equally frequent entries gives about 250 repeats. */
+    private static final int SAMPLE_COUNT = 4096;
+
+    private static final int MIN_SAMPLE_REPEAT_COUNT = 64;
+
+    private long[] entries = new long[0];
+    /** Open addressing; a slot holds code + 1, or 0 if it is empty. */
+    private char[] slots = new char[0];
+
+    private long[] codes = new long[0];
+    private int size;
+
+    /** Returns false if there are too many distinct words. */
+    public boolean tryBuild(long[] words, int count) {
+        int limit = Math.min(MAX_SIZE, count / MIN_USE_COUNT);
+        if (limit == 0) {
+            return false;
+        }
+        int slotCount = Integer.highestOneBit(limit) * 8;
+        if (codes.length < count) {
+            codes = new long[count];
+            entries = new long[2 * limit];
+            slots = new char[slotCount];
+        }
+        Arrays.fill(slots, 0, slotCount, (char) 0);
+        int shift = Long.numberOfLeadingZeros(slotCount - 1);
+        size = 0;
+        for (int index = 0; index < count; index++) {
+            long word = words[index];
+            int slot = (int) ((word ^ word >>> 32) * 0x9E3779B97F4A7C15L >>> shift);
+            while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
+                slot = slot + 1 & slotCount - 1;
+            }
+            if (slots[slot] == 0) {
+                if (size == limit || size == SAMPLE_COUNT && index - size < MIN_SAMPLE_REPEAT_COUNT) {
+                    return false;
+                }
+                entries[size++] = word;
+                slots[slot] = (char) size;
+            }
+            codes[index] = slots[slot] - 1L;
+        }
+        return true;
+    }
+
+    /**
+     * If the entries are at least half of a range of integers, replaces them by that whole range in ascending order. A
+     * reader then adds the first entry to each code, and need not read the dictionary.
+     */
+    public boolean tryMakeConsecutive(long[] words, int count) {
+        LongSummaryStatistics range = Arrays.stream(entries, 0, size).summaryStatistics();
+        long minimum = range.getMin();
+        if (range.getMax() - minimum >= 2L * size) {
+            return false;
+        }
+        size = (int) (range.getMax() - minimum + 1);
+        for (int code = 0; code < size; code++) {
+            entries[code] = minimum + code;
+        }
+        for (int index = 0; index < count; index++) {
+            codes[index] = words[index] - minimum;
+        }
+        return true;
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    public long[] getEntries() {
+        return entries;
+    }
+
+    public long[] getCodes() {
+        return codes;
+    }
+}

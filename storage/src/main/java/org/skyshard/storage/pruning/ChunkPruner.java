@@ -1,0 +1,112 @@
+package org.skyshard.storage.pruning;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.ColumnEntry;
+import org.skyshard.storage.release.Coordinates;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/** Selects the chunks that a stage must visit. Build one for each release: that takes a pass over its chunks. Thread-safe. */
+public final class ChunkPruner {
+    private final ReleaseManifest manifest;
+    /** For each table, the chunks in which it has rows. */
+    private final Map<String, RoaringBitmap> occupiedChunks = new HashMap<>();
+
+    private final Map<String, ChunkTree> trees = new HashMap<>();
+
+    public ChunkPruner(ReleaseManifest manifest) {
+        this.manifest = manifest;
+        List<TableSchema> tables = manifest.getSchema().tables();
+        ChunkTree.Cells cells = new ChunkTree.Cells(manifest.getChunkCount());
+        Map<String, ChunkTree.Builder> builders = new HashMap<>();
+        for (TableSchema table : tables) {
+            occupiedChunks.put(table.name(), new RoaringBitmap());
+            if (table.kind() != TableKind.REPLICATED && Coordinates.hasPosition(table)) {
+                builders.put(table.name(), new ChunkTree.Builder(cells));
+            }
+        }
+        for (int chunkId = 0; chunkId < manifest.getChunkCount(); chunkId++) {
+            ChunkEntry chunk = manifest.getChunk(chunkId);
+            cells.setCell(chunk);
+            for (ChunkTableEntry part : chunk.getTablesList()) {
+                String table = tables.get(part.getTable()).name();
+                ChunkTree.Builder builder = builders.get(table);
+                if (part.hasRows()) {
+                    getOccupiedChunks(table).add(chunkId);
+                    if (builder != null) {
+                        builder.setBounds(chunkId, part);
+                    }
+                }
+            }
+        }
+        occupiedChunks.values().forEach(RoaringBitmap::runOptimize);
+        builders.forEach((table, builder) -> trees.put(table, builder.build()));
+    }
+
+    /**
+     * Returns a new bitmap of the chunks that hold rows of a partitioned table or its children and may satisfy every
+     * constraint. ID constraints need the ID index, so the caller applies them.
+     */
+    public RoaringBitmap findChunks(String sliceTable, List<RowConstraint> constraints) {
+        RoaringBitmap chunks = new RoaringBitmap();
+        for (TableSchema table : manifest.getSchema().tables()) {
+            if (table.getSliceTable().equals(sliceTable)) {
+                chunks.or(getOccupiedChunks(table.name()));
+            }
+        }
+        for (RowConstraint constraint : constraints) {
+            switch (constraint) {
+                case RowConstraint.Regions regions -> chunks.and(findRegionChunks(regions));
+                case RowConstraint.Range range -> removeChunksOutsideRange(range, chunks);
+                case RowConstraint.Ids _, RowConstraint.Rows _, RowConstraint.Sample _ -> {}
+            }
+        }
+        return chunks;
+    }
+
+    /** Returns the chunks that may hold a row of the table in the regions. Do not modify the bitmap. */
+    public RoaringBitmap findRegionChunks(RowConstraint.Regions constraint) {
+        ChunkTree tree = trees.get(constraint.table());
+        if (tree == null) {
+            return getOccupiedChunks(constraint.table());
+        }
+        RoaringBitmap chunks = new RoaringBitmap();
+        TableSchema table = manifest.getSchema().getTable(constraint.table());
+        for (SkyRegion region : Coordinates.narrowRegions(constraint.regions(), table)) {
+            tree.collectChunks(region, chunks);
+        }
+        chunks.and(getOccupiedChunks(constraint.table()));
+        return chunks;
+    }
+
+    private void removeChunksOutsideRange(RowConstraint.Range range, RoaringBitmap chunks) {
+        ColumnEntry column = manifest.getTableEntry(range.table()).getColumns(range.column());
+        if (column.getSummary().getMinimum() > range.maximum()
+                || column.getSummary().getMaximum() < range.minimum()) {
+            chunks.clear();
+        }
+        chunks.and(getOccupiedChunks(range.table()));
+        if (column.getChunkRangesCount() == 0) {
+            return;
+        }
+        RoaringBitmap matching = new RoaringBitmap();
+        for (int chunkId : chunks.toArray()) {
+            if (column.getChunkRanges(2 * chunkId) <= range.maximum()
+                    && column.getChunkRanges(2 * chunkId + 1) >= range.minimum()) {
+                matching.add(chunkId);
+            }
+        }
+        chunks.and(matching);
+    }
+
+    private RoaringBitmap getOccupiedChunks(String table) {
+        return occupiedChunks.getOrDefault(table, new RoaringBitmap());
+    }
+}

@@ -1,0 +1,189 @@
+package org.skyshard.storage.pruning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.RowSample;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyPosition;
+import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.Coordinates;
+import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.RowLocation;
+
+/**
+ * Finds the parent rows of one chunk that may satisfy a constraint. In its results, bit {@code parentRowCount} stands for
+ * the chunk's orphans.
+ */
+public final class RowPruner {
+    /** With more regions than this on one page, the whole page is selected instead of testing its rows. */
+    private static final int MAX_TESTED_REGION_COUNT = 32;
+
+    private final ChunkVisit visit;
+    private final TableSchema parent;
+    private final int parentRowCount;
+    private final boolean readsPositions;
+
+    /** @param readsPositions whether a region selects single rows instead of whole pages */
+    public RowPruner(ChunkVisit visit, String sliceTable, boolean readsPositions) {
+        this.readsPositions = readsPositions;
+        this.visit = visit;
+        parent = visit.getSchema(sliceTable);
+        parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
+    }
+
+    /** Returns the rows that may satisfy all the constraints. */
+    public BitSet findRows(List<RowConstraint> constraints) {
+        BitSet rows = new BitSet();
+        rows.set(0, parentRowCount + 1);
+        for (int index = 0; index < constraints.size() && !rows.isEmpty(); index++) {
+            rows.and(findRows(constraints.get(index)));
+        }
+        return rows;
+    }
+
+    private BitSet findRows(RowConstraint constraint) {
+        BitSet rows = new BitSet();
+        switch (constraint) {
+            case RowConstraint.Rows list -> {
+                for (int row : list.rows()) {
+                    rows.set(row == RowLocation.ORPHANS ? parentRowCount : row);
+                }
+            }
+            case RowConstraint.Ids ids -> collectIdRows(ids.keys(), rows);
+            case RowConstraint.Sample(String table, RowSample sample) -> collectSampleRows(table, sample, rows);
+            case RowConstraint.Range range -> collectRangeRows(range, rows);
+            case RowConstraint.Regions regions -> collectRegionRows(regions, rows);
+        }
+        return rows;
+    }
+
+    private void collectIdRows(long[] keys, BitSet rows) {
+        long[] sorted = keys.clone();
+        Arrays.sort(sorted);
+        ColumnReader reader = visit.getTable(parent.name()).openColumn(parent.idColumn());
+        for (int firstRow = 0; firstRow < parentRowCount; firstRow += Batch.TARGET_ROW_COUNT) {
+            int rowCount = Math.min(Batch.TARGET_ROW_COUNT, parentRowCount - firstRow);
+            ColumnVector ids = reader.read(firstRow, rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                if (Arrays.binarySearch(sorted, IdKeys.getKey(ids, row)) >= 0) {
+                    rows.set(firstRow + row);
+                }
+            }
+        }
+        // Two VARCHAR IDs may share a key, so finding every key among the parents does not exclude the orphans.
+        rows.set(parentRowCount, keys.length > 0);
+    }
+
+    private void collectRangeRows(RowConstraint.Range range, BitSet rows) {
+        if (!visit.getPart(range.table()).hasRows()) {
+            return;
+        }
+        PageDirectory pages = visit.getParquetTable(range.table()).getDirectory();
+        for (int page = 0; page < pages.getPageCount(); page++) {
+            if (pages.getMinimum(range.column(), page) <= range.maximum()
+                    && pages.getMaximum(range.column(), page) >= range.minimum()) {
+                selectParents(range.table(), pages.getFirstRow(page), pages.getFirstRow(page + 1), rows);
+            }
+        }
+    }
+
+    private void collectSampleRows(String table, RowSample sample, BitSet rows) {
+        int rowCount = visit.getPart(table).getRows().getRowCount();
+        for (int firstRow = 0; firstRow < rowCount; firstRow += sample.blockRowCount()) {
+            if (sample.containsBlock(visit.getChunkId(), firstRow / sample.blockRowCount())) {
+                selectParents(table, firstRow, Math.min(rowCount, firstRow + sample.blockRowCount()), rows);
+            }
+        }
+    }
+
+    /** Selects the rows {@code [firstRow, endRow)} of {@code table} or, if it is a child, their parents. */
+    private void selectParents(String table, int firstRow, int endRow, BitSet rows) {
+        if (visit.getSchema(table).kind() == TableKind.CHILD) {
+            PageDirectory pages = visit.getParquetTable(table).getDirectory();
+            rows.set(pages.findParent(firstRow), pages.findParent(endRow - 1) + 1);
+        } else {
+            rows.set(firstRow, endRow);
+        }
+    }
+
+    private void collectRegionRows(RowConstraint.Regions constraint, BitSet rows) {
+        TableSchema table = visit.getSchema(constraint.table());
+        ChunkTableEntry part = visit.getPart(constraint.table());
+        if (!part.hasRows() || !Coordinates.hasPosition(table)) {
+            rows.set(0, part.hasRows() ? parentRowCount + 1 : 0);
+            return;
+        }
+        SkyPosition center =
+                Healpix.getCenter(visit.getEntry().getOrder(), visit.getEntry().getCell());
+        double cellRadius = Healpix.getCellRadius(visit.getEntry().getOrder());
+        List<SkyRegion> regions = Coordinates.narrowRegions(constraint.regions(), table);
+        if (part.getOrphanCount() > 0
+                && part.getOrphanRadius() >= 0
+                && regions.stream()
+                        .anyMatch(each -> each.mayIntersect(center.ra(), center.dec(), part.getOrphanRadius()))) {
+            rows.set(parentRowCount);
+        }
+        List<SkyRegion> nearby = regions.stream()
+                .map(region -> region.pad(part.getDisplacement()))
+                .filter(region -> region.mayIntersect(center.ra(), center.dec(), cellRadius))
+                .toList();
+        if (nearby.stream()
+                .anyMatch(each ->
+                        each.relateCircle(center.ra(), center.dec(), cellRadius) == SkyRegion.Relation.CONTAINED)) {
+            rows.set(0, parentRowCount);
+        } else if (parentRowCount > 0) {
+            collectBoundedRows(nearby.stream().map(SkyRegion::getBounds).toList(), rows);
+        }
+    }
+
+    private void collectBoundedRows(List<CoordinateRange> bounds, BitSet rows) {
+        ParquetTable table = visit.getParquetTable(parent.name());
+        PageDirectory pages = table.getDirectory();
+        ColumnReader raReader = table.openColumn(parent.raColumn());
+        ColumnReader decReader = table.openColumn(parent.decColumn());
+        for (int page = 0; page < pages.getPageCount(); page++) {
+            List<CoordinateRange> candidates = selectBounds(bounds, pages, page);
+            int firstRow = pages.getFirstRow(page);
+            int rowCount = pages.getFirstRow(page + 1) - firstRow;
+            if (candidates.size() > (readsPositions ? MAX_TESTED_REGION_COUNT : 0)) {
+                rows.set(firstRow, firstRow + rowCount);
+            } else if (!candidates.isEmpty()) {
+                double[] ra = Coordinates.toDoubles(raReader.read(firstRow, rowCount), rowCount);
+                double[] dec = Coordinates.toDoubles(decReader.read(firstRow, rowCount), rowCount);
+                for (CoordinateRange range : candidates) {
+                    for (int row = 0; row < rowCount; row++) {
+                        if (range.mayContain(ra[row], dec[row])) {
+                            rows.set(firstRow + row);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private List<CoordinateRange> selectBounds(List<CoordinateRange> bounds, PageDirectory pages, int page) {
+        double minimumRa = pages.getMinimum(parent.raColumn(), page);
+        double maximumRa = pages.getMaximum(parent.raColumn(), page);
+        double minimumDec = pages.getMinimum(parent.decColumn(), page);
+        double maximumDec = pages.getMaximum(parent.decColumn(), page);
+        List<CoordinateRange> selected = new ArrayList<>();
+        for (CoordinateRange range : bounds) {
+            if (range.mayOverlap(minimumRa, maximumRa, minimumDec, maximumDec)) {
+                selected.add(range);
+            }
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,207 @@
+package org.skyshard.storage.release;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.ParquetWriter.Layout;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+
+/**
+ * Writes the files of one chunk, as {@link ReleaseFiles} describes. A table without rows gets no file. Rows that are in
+ * the wrong chunk or under the wrong parent cause IllegalArgumentException. For one thread.
+ */
+public final class ChunkWriter {
+    private final Path directory;
+    private final List<TableSchema> tables;
+    private final ChunkEntry chunk;
+    private final Map<Integer, ChunkTableEntry.Builder> parts = new TreeMap<>();
+    private final Map<String, ParentRows> parents = new HashMap<>();
+
+    private boolean compressesAllTables;
+
+    /** {@code tables} are all tables of the release, in the manifest's order. */
+    public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell) {
+        this.directory = root.resolve(directory);
+        this.tables = List.copyOf(tables);
+        chunk = ChunkEntry.newBuilder()
+                .setId(chunkId)
+                .setOrder(order)
+                .setCell(cell)
+                .build();
+    }
+
+    /** Returns the entry's files, with names relative to the root. */
+    public static List<StoredFile> listFiles(String directory, ChunkEntry chunk) {
+        return chunk.getTablesList().stream()
+                .<FileEntry>mapMulti((part, files) -> {
+                    if (part.hasRows()) {
+                        files.accept(part.getRows());
+                    }
+                    if (part.hasOverlap()) {
+                        files.accept(part.getOverlap());
+                    }
+                })
+                .map(file -> ReleaseFiles.toStoredFile(directory, file))
+                .toList();
+    }
+
+    /** Compresses narrow tables too. */
+    public void compressAllTables() {
+        compressesAllTables = true;
+    }
+
+    /** Writes a partitioned table's rows, which are in order-29 HEALPix order. Call it before its children. */
+    public void writeTable(String table, BatchSource rows) {
+        FileEntry file = writeFile(
+                table,
+                "rows",
+                ReleaseFiles.choosePartitionedLayout(getSchema(table).columns().size()),
+                rows,
+                ReleaseFiles.NO_OFFSETS,
+                getParents(table)::addRows);
+        if (file != null) {
+            getPart(table).setRows(file);
+        }
+    }
+
+    public void writeOverlap(String table, BatchSource rows) {
+        FileEntry file = writeFile(table, "overlap", ReleaseFiles.CHILD_LAYOUT, rows, ReleaseFiles.NO_OFFSETS, _ -> {});
+        if (file != null) {
+            getPart(table).setOverlap(file);
+        }
+    }
+
+    /**
+     * Writes a child table's rows: in parent order, then the orphans by parent ID with NULLs last.
+     *
+     * @param offsets parent row count + 1 offsets; the children of parent i are rows {@code [offsets[i], offsets[i + 1])}
+     */
+    public void writeChildren(String table, int[] offsets, BatchSource rows) {
+        TableSchema schema = getSchema(table);
+        ParentRows parentRows = getParents(schema.parent());
+        checkArgument(
+                offsets.length == parentRows.getRowCount() + 1 && offsets[0] == 0,
+                "table %s has %s child offsets for %s parent rows",
+                table,
+                offsets.length,
+                parentRows.getRowCount());
+        ChildChecker checker = new ChildChecker(schema, parentRows, offsets);
+        FileEntry file = writeFile(table, "rows", ReleaseFiles.CHILD_LAYOUT, rows, offsets, checker::addRows);
+        int orphanCount = checker.rowCount - offsets[offsets.length - 1];
+        checkArgument(orphanCount >= 0, "table %s has %s rows, fewer than its offsets", table, checker.rowCount);
+        if (file != null) {
+            getPart(table)
+                    .setRows(file)
+                    .setDisplacement(checker.displacement)
+                    .setOrphanCount(orphanCount)
+                    .setOrphanRadius(checker.orphanRadius);
+        }
+    }
+
+    public ChunkEntry finish() {
+        ChunkEntry.Builder entry = chunk.toBuilder();
+        parts.values().forEach(entry::addTables);
+        return entry.build();
+    }
+
+    private @Nullable FileEntry writeFile(
+            String table, String kind, Layout layout, BatchSource rows, int[] offsets, Consumer<Batch> observer) {
+        Batch first = rows.readBatch();
+        while (first != null && first.rowCount() == 0) {
+            first = rows.readBatch();
+        }
+        if (first == null) {
+            return null;
+        }
+        BatchSource head = BatchSource.of(List.of(first));
+        BatchSource observed = () -> {
+            Batch batch = head.readBatch();
+            batch = batch == null ? rows.readBatch() : batch;
+            if (batch != null) {
+                observer.accept(batch);
+            }
+            return batch;
+        };
+        String name = table + "/" + kind + "/" + chunk.getId() + ".parquet";
+        return ReleaseFiles.writeFile(
+                directory,
+                name,
+                getSchema(table).columns(),
+                layout.withCompression(compressesAllTables),
+                observed,
+                offsets);
+    }
+
+    private TableSchema getSchema(String table) {
+        return tables.get(ReleaseFiles.findTable(tables, table));
+    }
+
+    private ParentRows getParents(String table) {
+        return parents.computeIfAbsent(table, _ -> new ParentRows(getSchema(table), chunk.getOrder(), chunk.getCell()));
+    }
+
+    private ChunkTableEntry.Builder getPart(String table) {
+        return parts.computeIfAbsent(
+                ReleaseFiles.findTable(tables, table),
+                index -> ChunkTableEntry.newBuilder().setTable(index));
+    }
+
+    /** Verifies the child offsets and measures the position bounds. */
+    private static final class ChildChecker {
+        private final TableSchema table;
+        private final ParentRows parents;
+        private final int[] offsets;
+        private int parent;
+        private int rowCount;
+        private double displacement;
+        private double orphanRadius = -1;
+
+        ChildChecker(TableSchema table, ParentRows parents, int[] offsets) {
+            this.table = table;
+            this.parents = parents;
+            this.offsets = offsets;
+        }
+
+        void addRows(Batch batch) {
+            ColumnVector ids = batch.getColumn(table.idColumn());
+            double[] ra = readCoordinate(batch, table.raColumn());
+            double[] dec = readCoordinate(batch, table.decColumn());
+            for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
+                while (parent < parents.getRowCount() && rowCount >= offsets[parent + 1]) {
+                    parent++;
+                }
+                if (parent == parents.getRowCount()) {
+                    orphanRadius = Math.max(orphanRadius, parents.getCenterDistance(ra[row], dec[row]));
+                    continue;
+                }
+                if (ids.isNull(row) || IdKeys.getKey(ids, row) != parents.getKey(parent)) {
+                    throw new IllegalArgumentException("row " + rowCount + " of table " + table.name()
+                            + " has parent ID " + ids.getObject(row) + ", which is not that of parent row " + parent);
+                }
+                displacement = Math.max(displacement, parents.boundDistance(parent, ra[row], dec[row]));
+            }
+        }
+
+        private double[] readCoordinate(Batch batch, int column) {
+            if (Coordinates.hasPosition(table)) {
+                return Coordinates.toDoubles(batch.getColumn(column), batch.rowCount());
+            }
+            double[] nulls = new double[batch.rowCount()];
+            Arrays.fill(nulls, Double.NaN);
+            return nulls;
+        }
+    }
+}

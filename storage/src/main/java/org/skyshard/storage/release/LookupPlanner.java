@@ -1,0 +1,89 @@
+package org.skyshard.storage.release;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.file.LookupSource;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
+
+/** Chooses how a lookup reads its slices of one chunk, and starts those reads together. */
+public final class LookupPlanner {
+    /** Bounds the reads that one request puts in the disk's queue at once. */
+    private static final long MAXIMUM_ADVISED_BYTES = 16 << 20;
+
+    private LookupPlanner() {}
+
+    /** Makes the visit read the slices' table from its row copy, if it has one that costs less than the columns' pages. */
+    public static void chooseLayout(ChunkVisit visit, List<Slice> slices, int[] columns) {
+        String table = slices.getFirst().table();
+        if (!visit.getPart(table).hasRows()
+                || !visit.getSource(table).getDirectory().hasRowCopy()) {
+            return;
+        }
+        PageDirectory directory = visit.getSource(table).getDirectory();
+        BitSet pages = new BitSet();
+        long rowCopyCost = 0;
+        for (Slice slice : slices) {
+            if (slice.firstRow() < slice.endRow()) {
+                pages.set(directory.findPage(slice.firstRow()), directory.findPage(slice.endRow() - 1) + 1);
+                rowCopyCost += LookupSource.OPERATION_BYTES
+                        + (slice.endRow() - slice.firstRow()) * directory.estimateRecordBytes();
+            }
+        }
+        TableSchema schema = visit.getSchema(table);
+        double rowBytes = (double) Arrays.stream(columns)
+                        .mapToLong(column -> schema.statistics().get(column).byteCount())
+                        .sum()
+                / schema.rowCount();
+        long runCount = pages.stream().filter(page -> !pages.get(page + 1)).count();
+        double pageCost = rowBytes * directory.getFirstRow(1) * pages.cardinality()
+                + (double) (runCount * columns.length * LookupSource.OPERATION_BYTES);
+        if (rowCopyCost < pageCost) {
+            visit.selectRowCopy(table);
+        }
+    }
+
+    /** Starts reading what the slices need of the columns of their table or of a child table. */
+    public static void adviseSlices(ChunkVisit visit, List<Slice> slices, String table, int[] columns) {
+        List<Extent> extents = new ArrayList<>();
+        long byteCount = 0;
+        for (Slice slice : slices) {
+            boolean isParent = table.equals(slice.table());
+            int firstRow = isParent ? slice.firstRow() : visit.getChildOffset(table, slice.firstRow());
+            int endRow = isParent ? slice.endRow() : visit.getChildOffset(table, slice.endRow());
+            if (firstRow < endRow && byteCount < MAXIMUM_ADVISED_BYTES) {
+                PageDirectory directory = visit.getSource(table).getDirectory();
+                List<Extent> sliceExtents = visit.readsRowCopy(table)
+                        ? findRecordExtents(directory, firstRow, endRow)
+                        : findPageExtents(directory, columns, firstRow, endRow);
+                byteCount += sliceExtents.stream().mapToLong(Extent::length).sum();
+                extents.addAll(sliceExtents);
+            }
+        }
+        if (!extents.isEmpty()) {
+            visit.getSource(table).adviseExtents(extents);
+        }
+    }
+
+    static List<Extent> findPageExtents(PageDirectory directory, int[] columns, int firstRow, int endRow) {
+        directory.loadEntries(directory.findRowGroup(directory.findPage(firstRow)), columns);
+        List<Extent> extents = new ArrayList<>();
+        for (int column : columns) {
+            extents.addAll(directory.findExtents(column, firstRow, endRow));
+        }
+        return extents;
+    }
+
+    private static List<Extent> findRecordExtents(PageDirectory directory, int firstRow, int endRow) {
+        List<Extent> extents = new ArrayList<>();
+        for (int row = firstRow, end; row < endRow; row = end) {
+            end = Math.min(endRow, directory.getFirstRow(directory.findPage(row) + 1));
+            extents.add(directory.findRowExtent(row, end));
+        }
+        return extents;
+    }
+}

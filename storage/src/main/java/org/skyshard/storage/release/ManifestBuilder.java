@@ -1,0 +1,102 @@
+package org.skyshard.storage.release;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.proto.TableEntry;
+
+/** Collects the entries that the writers return, in any order, and derives row counts and statistics. Not thread-safe. */
+public final class ManifestBuilder {
+    private record EncodedChunk(long firstIndex, long endIndex, ByteString bytes) {}
+
+    private final ManifestEntry.Builder manifest = ManifestEntry.newBuilder();
+    private final List<TableSchema> tables;
+    private final List<TableAccumulator> accumulators = new ArrayList<>();
+    private final TreeMap<Integer, EncodedChunk> chunks = new TreeMap<>();
+
+    /**
+     * @param directory the one that was given to the writers
+     * @param tables in the order that was given to the writers; their row counts and statistics are ignored
+     */
+    public ManifestBuilder(
+            String name, String directory, double overlapDegrees, int replicationFactor, List<TableSchema> tables) {
+        manifest.setFormatVersion(ReleaseManifest.FORMAT_VERSION)
+                .setName(name)
+                .setDirectory(directory)
+                .setOverlapDegrees(overlapDegrees)
+                .setReplicationFactor(replicationFactor);
+        this.tables = List.copyOf(tables);
+        tables.forEach(table -> accumulators.add(new TableAccumulator(table)));
+    }
+
+    public void addChunk(ChunkEntry chunk) {
+        checkArgument(!chunks.containsKey(chunk.getId()), "chunk %s was added twice", chunk.getId());
+        ChunkEntry.Builder compact = chunk.toBuilder();
+        for (ChunkTableEntry.Builder part : compact.getTablesBuilderList()) {
+            if (part.hasRows()) {
+                accumulators.get(part.getTable()).addChunkFile(chunk.getId(), part.getRows());
+                part.getRowsBuilder().clearColumns();
+            }
+            if (part.hasOverlap()) {
+                part.getOverlapBuilder().clearColumns();
+            }
+        }
+        chunks.put(
+                chunk.getId(),
+                new EncodedChunk(
+                        Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()),
+                        Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell() + 1),
+                        compact.build().toByteString()));
+    }
+
+    /** Every shard from 0 to the last must be added, even an empty one. */
+    public void addIndexShard(String table, int shard, FileEntry file) {
+        getAccumulator(table).addIndexShard(shard, file);
+    }
+
+    public void addReplicatedTable(String table, FileEntry file) {
+        getAccumulator(table).setReplicatedFile(file);
+    }
+
+    /** Throws IllegalStateException if a chunk, an index or a replicated table is missing, or chunks overlap. */
+    public ReleaseManifest build() {
+        manifest.clearChunks().clearTables();
+        long previousEnd = 0;
+        for (int id = 0; id < chunks.size(); id++) {
+            EncodedChunk chunk = chunks.get(id);
+            if (chunk == null) {
+                throw new IllegalStateException("chunk " + id + " is missing");
+            }
+            checkState(chunk.firstIndex >= previousEnd, "chunk %s does not follow its predecessor's cell", id);
+            previousEnd = chunk.endIndex;
+            manifest.addChunks(chunk.bytes);
+        }
+        for (int index = 0; index < tables.size(); index++) {
+            TableEntry table = accumulators.get(index).buildEntry(chunks.size());
+            TableKind kind = tables.get(index).kind();
+            checkState(
+                    kind != TableKind.PARTITIONED || table.getIndexShardsCount() > 0,
+                    "table %s has no ID index",
+                    table.getName());
+            checkState(
+                    kind != TableKind.REPLICATED || table.hasReplicatedFile(), "table %s has no file", table.getName());
+            manifest.addTables(table);
+        }
+        return ReleaseManifest.parse(manifest.build().toByteArray());
+    }
+
+    private TableAccumulator getAccumulator(String table) {
+        return accumulators.get(ReleaseFiles.findTable(tables, table));
+    }
+}

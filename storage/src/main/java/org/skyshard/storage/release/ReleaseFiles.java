@@ -1,0 +1,144 @@
+package org.skyshard.storage.release;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.ParquetWriter;
+import org.skyshard.storage.parquet.ParquetWriter.Layout;
+import org.skyshard.storage.proto.FileEntry;
+
+/**
+ * Writes the files of a release to {@code root/directory}. Equal rows give equal bytes. The writers neither fsync nor
+ * rename: the caller commits the files to its file store. Sources may reuse their arrays, and are not closed.
+ */
+public final class ReleaseFiles {
+    /** Small pages, because a one-row lookup reads one page of each column. */
+    static final Layout PARENT_LAYOUT = new Layout(1024, 48 << 20, true);
+
+    static final Layout CHILD_LAYOUT = new Layout(4096, 48 << 20, true);
+
+    /** A row group is one page of each column, so that a search is one read. */
+    private static final Layout INDEX_LAYOUT = new Layout(1024, 0, true);
+
+    /**
+     * A table with more columns is compressed and, if partitioned, gets a row copy. Narrow tables are more often cached, and
+     * compression would add a fifth to their decoding time (journal/split-floats.md).
+     */
+    private static final int MAXIMUM_NARROW_COLUMN_COUNT = 32;
+
+    /** Above this, pages are larger, which halves the page directory. */
+    private static final int MAXIMUM_SMALL_PAGE_COLUMN_COUNT = 256;
+
+    /** One column of such a row group is about one request, whose transfer takes longer than a hard disk's seek. */
+    private static final int WIDE_ROW_GROUP_ROW_COUNT = 262_144;
+
+    static final int[] NO_OFFSETS = new int[0];
+
+    private ReleaseFiles() {}
+
+    public static StoredFile toStoredFile(String directory, FileEntry file) {
+        return new StoredFile(directory + "/" + file.getName(), file.getSize(), file.getChecksum());
+    }
+
+    public static FileEntry writeReplicatedTable(Path root, String directory, TableSchema table, BatchSource rows) {
+        String name = table.name() + "/replicated.parquet";
+        return writeFile(root.resolve(directory), name, table.columns(), PARENT_LAYOUT, rows, NO_OFFSETS);
+    }
+
+    /**
+     * Writes one shard of a partitioned table's ID index. A shard of a few million entries keeps its page directory small.
+     *
+     * @param keys ascending, and all in this shard ({@link IdKeys#getShard})
+     * @param rows the parent row in the chunk, or {@link RowLocation#ORPHANS}
+     */
+    public static FileEntry writeIndexShard(
+            Path root, String directory, String table, int shard, long[] keys, int[] chunkIds, int[] rows, int count) {
+        for (int index = 1; index < count; index++) {
+            checkArgument(keys[index - 1] <= keys[index], "index keys are not ascending at entry %s", index);
+        }
+        Batch entries = new Batch(
+                count, List.of(new LongColumn(keys, null), new IntColumn(chunkIds, null), new IntColumn(rows, null)));
+        return writeFile(
+                root.resolve(directory),
+                table + "/index/" + shard + ".parquet",
+                IdIndex.COLUMNS,
+                INDEX_LAYOUT,
+                BatchSource.of(List.of(entries)),
+                NO_OFFSETS);
+    }
+
+    static Layout choosePartitionedLayout(int columnCount) {
+        return new Layout(
+                PARENT_LAYOUT.pageRowCount() * (columnCount > MAXIMUM_SMALL_PAGE_COLUMN_COUNT ? 2 : 1),
+                PARENT_LAYOUT.bufferBytes(),
+                true,
+                columnCount > MAXIMUM_NARROW_COLUMN_COUNT,
+                false);
+    }
+
+    static FileEntry writeFile(
+            Path directory, String name, List<ColumnSchema> columns, Layout layout, BatchSource rows, int[] offsets) {
+        Path path = directory.resolve(name);
+        CRC32C checksum = new CRC32C();
+        try {
+            Files.createDirectories(path.getParent());
+            try (OutputStream output =
+                            new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum);
+                    Closer closer = Closer.create()) {
+                ParquetWriter writer = new ParquetWriter(
+                        output,
+                        columns,
+                        Map.of(),
+                        layout.withCompression(layout.compressed() || columns.size() > MAXIMUM_NARROW_COLUMN_COUNT));
+
+                if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
+                    writer.setTemporaryFile(
+                            closer.register(DiskFiles.openChannel(
+                                    directory.resolve(name + ".tmp"),
+                                    IoClass.LOAD,
+                                    StandardOpenOption.CREATE,
+                                    StandardOpenOption.READ,
+                                    StandardOpenOption.WRITE,
+                                    StandardOpenOption.DELETE_ON_CLOSE)),
+                            WIDE_ROW_GROUP_ROW_COUNT);
+                }
+                for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    writer.write(batch);
+                }
+                FileEntry.Builder entry = writer.finishIndexed(offsets);
+                return entry.setName(name)
+                        .setChecksum((int) checksum.getValue())
+                        .build();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    static int findTable(List<TableSchema> tables, String name) {
+        for (int index = 0; index < tables.size(); index++) {
+            if (tables.get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new IllegalArgumentException("unknown table " + name);
+    }
+}

@@ -1,0 +1,171 @@
+package org.skyshard.storage.release;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.proto.TableEntry;
+
+/**
+ * The immutable description of a release. Chunk IDs are dense and in HEALPix order. A <em>placement unit</em> is a set
+ * of files that are stored together: unit i is chunk i, and the ID index shards follow the chunks.
+ */
+public final class ReleaseManifest {
+    public static final int FORMAT_VERSION = 1;
+
+    private final ManifestEntry entry;
+    private final ReleaseSchema schema;
+    /** For each table the unit of its first index shard, then the unit count. */
+    private final int[] firstIndexUnits;
+
+    private ReleaseManifest(ManifestEntry entry, String hash) {
+        this.entry = entry;
+        schema = new ReleaseSchema(
+                entry.getName(),
+                hash,
+                entry.getOverlapDegrees(),
+                entry.getChunksCount(),
+                entry.getTablesList().stream().map(TableEntries::toSchema).toList());
+        firstIndexUnits = new int[entry.getTablesCount() + 1];
+        firstIndexUnits[0] = entry.getChunksCount();
+        for (int table = 0; table < entry.getTablesCount(); table++) {
+            firstIndexUnits[table + 1] =
+                    firstIndexUnits[table] + entry.getTables(table).getIndexShardsCount();
+        }
+    }
+
+    public static ReleaseManifest parse(byte[] bytes) {
+        ManifestEntry entry;
+        try {
+            entry = ManifestEntry.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "invalid release manifest: " + e.getMessage(), e);
+        }
+        if (entry.getFormatVersion() != FORMAT_VERSION) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "release manifest has format_version=" + entry.getFormatVersion() + ", expected=" + FORMAT_VERSION);
+        }
+        return new ReleaseManifest(entry, Hashing.sha256().hashBytes(bytes).toString());
+    }
+
+    public byte[] toBytes() {
+        return entry.toByteArray();
+    }
+
+    public String getName() {
+        return entry.getName();
+    }
+
+    /** Returns the SHA-256 of {@link #toBytes}, in hexadecimal. */
+    public String getHash() {
+        return schema.manifestHash();
+    }
+
+    /** Returns the relative directory, without a trailing slash, that holds every file of the release. */
+    public String getDirectory() {
+        return entry.getDirectory();
+    }
+
+    public ReleaseSchema getSchema() {
+        return schema;
+    }
+
+    public int getReplicationFactor() {
+        return entry.getReplicationFactor();
+    }
+
+    public int getChunkCount() {
+        return entry.getChunksCount();
+    }
+
+    /** Parses the entry on every call, in about a microsecond. */
+    public ChunkEntry getChunk(int chunkId) {
+        try {
+            return ChunkEntry.parseFrom(entry.getChunks(chunkId));
+        } catch (InvalidProtocolBufferException e) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "invalid manifest entry of chunk " + chunkId + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns a table's part of a chunk; the default instance, whose counts are 0, if it has no rows there. */
+    public ChunkTableEntry getChunkTable(ChunkEntry chunk, String table) {
+        int tableIndex = getTableIndex(table);
+        for (ChunkTableEntry part : chunk.getTablesList()) {
+            if (part.getTable() == tableIndex) {
+                return part;
+            }
+        }
+        return ChunkTableEntry.getDefaultInstance();
+    }
+
+    public int getRowCount(int chunkId, String table) {
+        return getChunkTable(getChunk(chunkId), table).getRows().getRowCount();
+    }
+
+    public int getUnitCount() {
+        return firstIndexUnits[entry.getTablesCount()];
+    }
+
+    /** Returns the unit that holds a key ({@link IdKeys}) of a partitioned table's ID index. */
+    public int getIndexUnit(String table, long key) {
+        int tableIndex = getTableIndex(table);
+        int shardCount = entry.getTables(tableIndex).getIndexShardsCount();
+        if (shardCount == 0) {
+            throw new IllegalArgumentException("table " + table + " has no ID index");
+        }
+        return firstIndexUnits[tableIndex] + IdKeys.getShard(key, shardCount);
+    }
+
+    /** An empty chunk has no files. */
+    public List<StoredFile> getUnitFiles(int unit) {
+        if (unit >= getChunkCount()) {
+            return List.of(toStoredFile(getIndexShard(unit)));
+        }
+        return ChunkWriter.listFiles(getDirectory(), getChunk(unit));
+    }
+
+    public long getUnitBytes(int unit) {
+        return getUnitFiles(unit).stream().mapToLong(StoredFile::size).sum();
+    }
+
+    /** Returns the files that every worker stores. */
+    public List<StoredFile> getReplicatedFiles() {
+        return entry.getTablesList().stream()
+                .filter(TableEntry::hasReplicatedFile)
+                .map(table -> toStoredFile(table.getReplicatedFile()))
+                .toList();
+    }
+
+    public StoredFile toStoredFile(FileEntry file) {
+        return ReleaseFiles.toStoredFile(getDirectory(), file);
+    }
+
+    public TableEntry getTableEntry(String table) {
+        return entry.getTables(getTableIndex(table));
+    }
+
+    public FileEntry getIndexShard(int unit) {
+        int table = 0;
+        while (unit >= firstIndexUnits[table + 1]) {
+            table++;
+        }
+        return entry.getTables(table).getIndexShards(unit - firstIndexUnits[table]);
+    }
+
+    private int getTableIndex(String table) {
+        for (int index = 0; index < entry.getTablesCount(); index++) {
+            if (entry.getTables(index).getName().equals(table)) {
+                return index;
+            }
+        }
+        throw new SkyshardException(ErrorCode.NOT_FOUND, "release " + getName() + " has no table " + table);
+    }
+}

@@ -1,0 +1,71 @@
+package org.skyshard.storage.release;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.proto.ColumnEntry;
+import org.skyshard.storage.proto.ColumnSummary;
+import org.skyshard.storage.proto.TableEntry;
+
+/** Converts between table schemas and their stored form. */
+public final class TableEntries {
+    private TableEntries() {}
+
+    /** Omits the statistics. */
+    public static TableEntry toEntry(TableSchema table) {
+        TableEntry.Builder entry = TableEntry.newBuilder()
+                .setName(table.name())
+                .setKind(table.kind().name())
+                .setDescription(table.description())
+                .setIdColumn(table.idColumn())
+                .setRaColumn(table.raColumn())
+                .setDecColumn(table.decColumn())
+                .setParent(table.parent())
+                .setRowCount(table.rowCount());
+        for (ColumnSchema column : table.columns()) {
+            entry.addColumns(ColumnEntry.newBuilder()
+                    .setName(column.name())
+                    .setType(column.type().name())
+                    .setUnit(column.unit())
+                    .setUcd(column.ucd())
+                    .setDescription(column.description()));
+        }
+        return entry.build();
+    }
+
+    public static TableSchema toSchema(TableEntry table) {
+        List<ColumnSchema> columns = new ArrayList<>();
+        List<ColumnStatistics> statistics = new ArrayList<>();
+        for (ColumnEntry column : table.getColumnsList()) {
+            columns.add(new ColumnSchema(
+                    column.getName(),
+                    DataType.valueOf(column.getType()),
+                    column.getUnit(),
+                    column.getUcd(),
+                    column.getDescription()));
+            ColumnSummary summary = column.getSummary();
+            boolean hasRange = column.hasSummary() && summary.getMinimum() <= summary.getMaximum();
+            statistics.add(new ColumnStatistics(
+                    summary.getNullCount(),
+                    hasRange ? summary.getMinimum() : Double.NEGATIVE_INFINITY,
+                    hasRange ? summary.getMaximum() : Double.POSITIVE_INFINITY,
+                    summary.getDistinctCount() == 0 ? table.getRowCount() : summary.getDistinctCount(),
+                    summary.getByteCount()));
+        }
+        return new TableSchema(
+                table.getName(),
+                TableKind.valueOf(table.getKind()),
+                table.getDescription(),
+                columns,
+                table.getIdColumn(),
+                table.getRaColumn(),
+                table.getDecColumn(),
+                table.getParent(),
+                table.getRowCount(),
+                statistics);
+    }
+}

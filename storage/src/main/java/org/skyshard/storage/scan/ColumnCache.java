@@ -1,0 +1,152 @@
+package org.skyshard.storage.scan;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/**
+ * Chooses the columns that scans read through the page cache; the others bypass it. A cyclic scan would evict every page
+ * of an LRU cache before its next use. If the recently scanned columns do not all fit, this class therefore admits only those
+ * that are read most often, which save the most bytes for their size. Thread-safe.
+ */
+public final class ColumnCache {
+    private static final long SELECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final double COMPLETE_SHARE = 0.9;
+    /** The rest is for the pages of lookups and for temporary files. */
+    private static final double PARTIAL_SHARE = 0.6;
+    /** Replacing a column costs one pass over it, so a small difference in use does not justify it. */
+    private static final double ADMITTED_COLUMN_FACTOR = 1.5;
+
+    private static final double MINIMUM_PASS_COUNT = 0.02;
+
+    private record Key(String directory, String table, int column) {}
+
+    /** One column of one release. The non-volatile fields are guarded by the cache. */
+    static final class Column implements ColumnCost {
+        final int index;
+        private final double bytesPerChunk;
+        private int chunkCount = 1;
+        /** How often the column was read whole, with older reads decayed; 0 if it is not in use. */
+        private double passCount;
+
+        private volatile double missRate = 1;
+        private volatile boolean admitted;
+
+        Column(int index, double bytesPerChunk) {
+            this.index = index;
+            this.bytesPerChunk = Math.max(1, bytesPerChunk);
+        }
+
+        @Override
+        public double getBytesPerChunk() {
+            return bytesPerChunk;
+        }
+
+        @Override
+        public double getMissRate() {
+            return missRate;
+        }
+
+        boolean isAdmitted() {
+            return admitted;
+        }
+
+        private double getBytes() {
+            return bytesPerChunk * chunkCount;
+        }
+    }
+
+    /** {@code missedBytes} of the column's {@code byteCount} waited for the disk or for a rate limit. */
+    record Use(Column column, long byteCount, long missedBytes) {}
+
+    private final LongSupplier capacityBytes;
+    private final LongSupplier clock;
+    private final Map<Key, Column> columns = new LinkedHashMap<>();
+    private long selectionNanos;
+    private double undecayedBytes;
+    private volatile boolean complete = true;
+
+    /** @param clock returns monotonic nanoseconds */
+    ColumnCache(LongSupplier capacityBytes, LongSupplier clock) {
+        this.capacityBytes = capacityBytes;
+        this.clock = clock;
+    }
+
+    /** @param chunkCount the chunks that a scan of the columns reads on this worker, or 0 if unknown */
+    synchronized List<Column> getColumns(ReleaseManifest manifest, String table, BitSet indexes, int chunkCount) {
+        List<ColumnStatistics> statistics = manifest.getSchema().getTable(table).statistics();
+        List<Column> selected = new ArrayList<>();
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            Column column = columns.computeIfAbsent(
+                    new Key(manifest.getDirectory(), table, index),
+                    key -> new Column(
+                            key.column, (double) statistics.get(key.column).byteCount() / manifest.getChunkCount()));
+            column.chunkCount = Math.max(column.chunkCount, chunkCount);
+            selected.add(column);
+        }
+        return selected;
+    }
+
+    /** Brings the admission of columns that are about to be read up to date. */
+    synchronized void prepareUse(List<Column> used) {
+        boolean due = clock.getAsLong() - selectionNanos > SELECTION_INTERVAL_NANOS;
+        for (Column column : used) {
+            due |= column.passCount == 0;
+            column.passCount = Math.max(column.passCount, 2 * MINIMUM_PASS_COUNT);
+        }
+        if (due) {
+            selectionNanos = clock.getAsLong();
+            selectColumns();
+        }
+    }
+
+    synchronized void recordUses(List<Use> uses) {
+        for (Use use : uses) {
+            Column column = use.column;
+            column.passCount += use.byteCount / column.getBytes();
+            undecayedBytes += use.byteCount;
+            if (use.byteCount > 0) {
+                double previousRate = column.missRate;
+                column.missRate = (previousRate + (double) use.missedBytes / use.byteCount) / 2;
+            }
+        }
+    }
+
+    /** Returns true if all columns in use are admitted. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    /** Forgets the releases whose directories start with the prefix. */
+    public synchronized void evictReleases(String namePrefix) {
+        columns.keySet().removeIf(key -> (key.directory + "/").startsWith(namePrefix));
+    }
+
+    private void selectColumns() {
+        List<Column> ranking = columns.values().stream()
+                .filter(column -> column.passCount > 0)
+                .sorted(Comparator.comparingDouble(
+                        column -> -column.passCount * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
+                .toList();
+        double usedBytes = ranking.stream().mapToDouble(Column::getBytes).sum();
+        long capacity = capacityBytes.getAsLong();
+        complete = usedBytes <= COMPLETE_SHARE * capacity;
+        double freeBytes = PARTIAL_SHARE * capacity;
+        for (Column column : ranking) {
+            column.admitted = complete || column.getBytes() <= freeBytes;
+            freeBytes -= column.admitted ? column.getBytes() : 0;
+        }
+        if (undecayedBytes > 2 * usedBytes) {
+            undecayedBytes = 0;
+            ranking.forEach(
+                    column -> column.passCount = column.passCount < 2 * MINIMUM_PASS_COUNT ? 0 : column.passCount / 2);
+        }
+    }
+}

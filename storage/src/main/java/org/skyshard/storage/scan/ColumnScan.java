@@ -1,0 +1,226 @@
+package org.skyshard.storage.scan;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.pruning.RowPruner;
+import org.skyshard.storage.pruning.SlicePlanner;
+import org.skyshard.storage.release.ChunkVisit;
+
+/** Reads the pages that hold the rows which the demands' constraints allow. */
+final class ColumnScan implements ChunkScan {
+    /** Page headers and small unused columns lie between the extents. */
+    private static final int MAXIMUM_GAP_BYTES = 8 << 10;
+
+    private record SliceGroup(List<Slice> slices, long byteCount) {}
+
+    private final ScanStore store;
+    private final ChunkVisit visit;
+    private final String sliceTable;
+    private final List<ScanDemand> demands;
+    private final List<BitSet> rowsByDemand = new ArrayList<>();
+    private final List<SliceGroup> segments = new ArrayList<>();
+    private final long segmentByteLimit;
+    private long seekCount;
+
+    ColumnScan(ScanStore store, ChunkVisit visit, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
+        this.store = store;
+        this.visit = visit;
+        this.sliceTable = sliceTable;
+        this.demands = demands;
+        RowPruner pruner = new RowPruner(visit, sliceTable, false);
+        BitSet rows = new BitSet();
+        for (ScanDemand demand : demands) {
+            rowsByDemand.add(pruner.findRows(demand.constraints()));
+            rows.or(rowsByDemand.getLast());
+        }
+        Map<String, BitSet> columns = ScanDemand.uniteColumns(demands).sliceColumns();
+        List<String> childTables = columns.keySet().stream()
+                .filter(table -> !table.equals(sliceTable))
+                .toList();
+        double byteCount = 0;
+        long rowCount = 1;
+        for (Map.Entry<String, BitSet> entry : columns.entrySet()) {
+            int tableRowCount = visit.getPart(entry.getKey()).getRows().getRowCount();
+            byteCount += tableRowCount * estimateRowBytes(entry.getKey(), entry.getValue());
+            rowCount += tableRowCount;
+        }
+        segmentByteLimit = sizes.getSegmentBytes(
+                columns.values().stream().mapToInt(BitSet::cardinality).sum());
+        List<Slice> slices = SlicePlanner.divideRows(
+                visit,
+                sliceTable,
+                childTables,
+                rows,
+                sizes.getSliceRowCount(byteCount / rowCount, !childTables.isEmpty()));
+        double[] sliceBytes = new double[slices.size()];
+        columns.forEach((table, indexes) -> addSliceBytes(slices, table, indexes, sliceBytes));
+        groupSlices(slices, sliceBytes);
+    }
+
+    @Override
+    public long[] getSegmentBytes() {
+        return segments.stream().mapToLong(SliceGroup::byteCount).toArray();
+    }
+
+    @Override
+    public long estimateCostBytes() {
+        return Arrays.stream(getSegmentBytes()).sum() + seekCount * ScanStore.SEEK_BYTES;
+    }
+
+    @Override
+    public ScanSegment planSegment(int index, IntPredicate isActive) {
+        SegmentData data = new SegmentData(visit, new HashMap<>(), new HashMap<>());
+        List<ScanSlice> slices = new ArrayList<>();
+        BitSet demandIndexes = new BitSet();
+        for (Slice slice : segments.get(index).slices) {
+            slices.add(new ScanSlice(slice, findDemands(slice, isActive)));
+            demandIndexes.or(slices.getLast().demandIndexes());
+        }
+        ScanDemand union = ScanDemand.uniteColumns(
+                demandIndexes.stream().mapToObj(demands::get).toList());
+        SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
+            union.getAllColumns().forEach((table, columns) -> {
+                ChunkTableEntry part = visit.getPart(table);
+                BitSet wholeColumns = union.wholeColumns().getOrDefault(table, new BitSet());
+                if (part.getRows().getRowCount() > 0) {
+                    data.tables().put(table, planFile(index, reads, table, part.getRows(), columns, wholeColumns));
+                }
+                if (part.getOverlap().getRowCount() > 0 && !wholeColumns.isEmpty()) {
+                    data.overlaps()
+                            .put(table, planFile(index, reads, table, part.getOverlap(), wholeColumns, wholeColumns));
+                }
+            });
+        });
+        return new ScanSegment(segmentReads, data, slices);
+    }
+
+    @Override
+    public void close() {
+        visit.close();
+    }
+
+    private double estimateRowBytes(String table, BitSet columns) {
+        TableSchema schema = visit.getSchema(table);
+        return (double) columns.stream()
+                        .mapToLong(column -> schema.statistics().get(column).byteCount())
+                        .sum()
+                / Math.max(1, schema.rowCount());
+    }
+
+    /** Counts each page for the first slice that needs it. */
+    private void addSliceBytes(List<Slice> slices, String table, BitSet columns, double[] sliceBytes) {
+        double rowBytes = estimateRowBytes(table, columns);
+        int countedEndRow = 0;
+        for (int index = 0; index < slices.size(); index++) {
+            Range<Integer> rows = findRows(slices.get(index), table);
+            if (!rows.isEmpty()) {
+                PageDirectory directory = visit.getSource(table).getDirectory();
+                int firstRow = directory.getFirstRow(directory.findPage(rows.lowerEndpoint()));
+                int endRow = directory.getFirstRow(directory.findPage(rows.upperEndpoint() - 1) + 1);
+                seekCount += firstRow > countedEndRow ? columns.cardinality() : 0;
+                sliceBytes[index] += (endRow - Math.max(firstRow, countedEndRow)) * rowBytes;
+                countedEndRow = endRow;
+            }
+        }
+    }
+
+    /** Forms segments of similar size, since a small last one would have small reads. */
+    private void groupSlices(List<Slice> slices, double[] sliceBytes) {
+        double totalBytes = Arrays.stream(sliceBytes).sum();
+        double targetBytes = totalBytes / Math.max(1, Math.ceil(totalBytes / segmentByteLimit));
+        double byteCount = 0;
+        for (int first = 0, end = 1; end <= slices.size(); end++) {
+            byteCount += sliceBytes[end - 1];
+            if (end == slices.size() || byteCount + sliceBytes[end] / 2 > targetBytes) {
+                segments.add(new SliceGroup(slices.subList(first, end), Math.round(byteCount)));
+                first = end;
+                byteCount = 0;
+            }
+        }
+    }
+
+    /** Returns the slice's rows of its table or of a child table. */
+    private Range<Integer> findRows(Slice slice, String table) {
+        if (table.equals(sliceTable)) {
+            return Range.closedOpen(slice.firstRow(), slice.endRow());
+        }
+        return Range.closedOpen(
+                visit.getChildOffset(table, slice.firstRow()),
+                slice.includesOrphans()
+                        ? visit.getPart(table).getRows().getRowCount()
+                        : visit.getChildOffset(table, slice.endRow()));
+    }
+
+    private BitSet findDemands(Slice slice, IntPredicate isActive) {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < demands.size(); index++) {
+            int row = rowsByDemand.get(index).nextSetBit(slice.firstRow());
+            indexes.set(index, row >= 0 && (row < slice.endRow() || slice.includesOrphans()) && isActive.test(index));
+        }
+        return indexes;
+    }
+
+    private TableData planFile(
+            int index, SegmentReads reads, String table, FileEntry entry, BitSet columnIndexes, BitSet wholeColumns) {
+        FileSegment segment = new FileSegment(store, (ScanFile) visit.getFileSource(entry), reads);
+        PageDirectory directory = segment.file.getDirectory();
+        boolean hasNext = index + 1 < segments.size();
+        RangeSet<Integer> allRows = TreeRangeSet.create(List.of(Range.closedOpen(0, entry.getRowCount())));
+        RangeSet<Integer> sliceRows = TreeRangeSet.create();
+        RangeSet<Integer> nextRows = TreeRangeSet.create();
+        if (!wholeColumns.equals(columnIndexes)) {
+            segments.get(index).slices.forEach(slice -> sliceRows.add(findRows(slice, table)));
+            if (hasNext) {
+                nextRows.add(findRows(segments.get(index + 1).slices.getFirst(), table));
+            }
+        }
+        loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
+        List<ColumnCache.Column> columns = store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, 0);
+        store.columnCache.prepareUse(columns);
+        for (ColumnCache.Column column : columns) {
+            boolean whole = wholeColumns.get(column.index);
+            List<Extent> extents = findExtents(directory, column.index, whole ? allRows : sliceRows);
+            segment.addColumn(column, extents);
+            if (hasNext) {
+                segment.retainCommonBytes(extents, whole ? extents : findExtents(directory, column.index, nextRows));
+            }
+        }
+        segment.finishPlan(MAXIMUM_GAP_BYTES);
+        return new ParquetTable(directory, segment);
+    }
+
+    private static void loadEntries(PageDirectory directory, RangeSet<Integer> rows, BitSet columns) {
+        BitSet rowGroups = new BitSet();
+        for (Range<Integer> range : rows.asRanges()) {
+            rowGroups.set(
+                    directory.findRowGroup(directory.findPage(range.lowerEndpoint())),
+                    directory.findRowGroup(directory.findPage(range.upperEndpoint() - 1)) + 1);
+        }
+        int[] indexes = columns.stream().toArray();
+        rowGroups.stream().forEach(rowGroup -> directory.loadEntries(rowGroup, indexes));
+    }
+
+    private static List<Extent> findExtents(PageDirectory directory, int column, RangeSet<Integer> rows) {
+        List<Extent> extents = new ArrayList<>();
+        for (Range<Integer> range : rows.asRanges()) {
+            extents.addAll(directory.findExtents(column, range.lowerEndpoint(), range.upperEndpoint()));
+        }
+        return extents;
+    }
+}

@@ -1,0 +1,86 @@
+package org.skyshard.storage.scan;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.skyshard.common.chunk.Slice;
+import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.release.ChunkVisit;
+
+/**
+ * Reads listed rows from a table's row copy, for one demand. Each segment is one slice of a table that has only the segment's
+ * rows, so the scan must use neither child tables nor row indexes.
+ */
+final class RecordScan implements ChunkScan {
+    private static final int MAXIMUM_SEGMENT_ROW_COUNT = 1024;
+    /** Reading across a smaller gap costs less than another operation. */
+    private static final int MAXIMUM_GAP_BYTES = 32 << 10;
+
+    private final ScanStore store;
+    private final ChunkVisit visit;
+    private final String table;
+    private final int[] rows;
+    private final ScanFile file;
+    private final long recordBytes;
+    private final int segmentRowCount;
+    private final long segmentByteLimit;
+
+    /** @param rows ascending */
+    RecordScan(ScanStore store, ChunkVisit visit, String table, int[] rows, ScanSizes sizes) {
+        this.store = store;
+        this.visit = visit;
+        this.table = table;
+        this.rows = rows;
+        file = (ScanFile) visit.getSource(table);
+        recordBytes = file.getDirectory().estimateRecordBytes();
+        segmentByteLimit = sizes.getSliceBytes();
+        segmentRowCount =
+                Math.clamp(segmentByteLimit / (recordBytes + ScanStore.SEEK_BYTES), 1, MAXIMUM_SEGMENT_ROW_COUNT);
+    }
+
+    @Override
+    public long[] getSegmentBytes() {
+        long[] byteCounts = new long[Math.ceilDiv(rows.length, segmentRowCount)];
+        Arrays.setAll(byteCounts, index -> getRows(index).length * (recordBytes + BufferPool.ALIGNMENT));
+        return byteCounts;
+    }
+
+    @Override
+    public long estimateCostBytes() {
+        long byteCount = rows.length * recordBytes;
+        for (int index = 1; index < rows.length; index++) {
+            byteCount += Math.min(MAXIMUM_GAP_BYTES, (rows[index] - rows[index - 1] - 1) * recordBytes);
+        }
+        return byteCount;
+    }
+
+    @Override
+    public ScanSegment planSegment(int index, IntPredicate isActive) {
+        int[] segmentRows = getRows(index);
+        SegmentData data = new SegmentData(visit, new HashMap<>(), Map.of());
+        SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
+            FileSegment segment = new FileSegment(store, file, reads);
+            PageDirectory directory = file.file.openDirectory(segment);
+            segment.addRecords(Arrays.stream(segmentRows)
+                    .mapToObj(row -> directory.findRowExtent(row, row + 1))
+                    .toList());
+            segment.finishPlan(MAXIMUM_GAP_BYTES);
+            data.tables().put(table, new ParquetTable(directory, segment).openRowCopy(segmentRows));
+        });
+        Slice slice = new Slice(table, 0, segmentRows.length, false);
+        return new ScanSegment(segmentReads, data, List.of(new ScanSlice(slice, BitSet.valueOf(new long[] {1}))));
+    }
+
+    @Override
+    public void close() {
+        visit.close();
+    }
+
+    private int[] getRows(int index) {
+        return Arrays.copyOfRange(rows, index * segmentRowCount, Math.min(rows.length, (index + 1) * segmentRowCount));
+    }
+}

@@ -1,0 +1,149 @@
+package org.skyshard.storage.scan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.storage.file.FileCache;
+import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.file.StorageOptions.ScanMode;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.pruning.RowConstraint;
+import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.scan.SegmentReads.Source;
+
+/** The scans' access to a {@code ChunkStore}'s files. Thread-safe. */
+public final class ScanStore {
+    /** The bytes that cost about as much as one more scattered read. */
+    static final int SEEK_BYTES = 16 << 10;
+
+    public final ColumnCache columnCache;
+
+    private final FileCache files;
+    private final ScanMode mode;
+    private final ScanThrottle throttle;
+    private final BufferPool pool = new BufferPool();
+    private final LongAdder bytesRead = new LongAdder();
+
+    public ScanStore(FileCache files, StorageOptions options) {
+        this.files = files;
+        mode = options.scanMode();
+        throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
+        columnCache = new ColumnCache(
+                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes,
+                System::nanoTime);
+    }
+
+    /** @param chunkCount the chunks that the scan reads on this worker */
+    public List<ColumnCost> getColumnCosts(ReleaseManifest manifest, ScanDemand demand, int chunkCount) {
+        List<ColumnCost> costs = new ArrayList<>();
+        demand.getAllColumns()
+                .forEach(
+                        (table, columns) -> costs.addAll(columnCache.getColumns(manifest, table, columns, chunkCount)));
+        return costs;
+    }
+
+    /** Reads page directories, prunes the chunk's rows and divides them. */
+    public ChunkScan openScan(
+            ReleaseManifest manifest, int chunkId, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
+        return createScan(manifest, chunkId, visit -> new ColumnScan(this, visit, sliceTable, demands, sizes));
+    }
+
+    /**
+     * Opens a scan that includes the listed rows of a partitioned table, from its pages or its row copy, whichever costs less.
+     * The scan must not use row indexes.
+     */
+    public ChunkScan openRows(
+            ReleaseManifest manifest, int chunkId, ScanDemand demand, RowConstraint.Rows rows, ScanSizes sizes) {
+        String table = rows.table();
+        return createScan(manifest, chunkId, visit -> {
+            ChunkScan pages = new ColumnScan(this, visit, table, List.of(demand.withConstraint(rows)), sizes);
+            if (pages.estimateCostBytes() == 0
+                    || !demand.wholeColumns().isEmpty()
+                    || !demand.sliceColumns().keySet().stream().allMatch(table::equals)
+                    || !visit.getSource(table).getDirectory().hasRowCopy()) {
+                return pages;
+            }
+            ChunkScan records = new RecordScan(this, visit, table, rows.rows(), sizes);
+            return records.estimateCostBytes() < pages.estimateCostBytes() ? records : pages;
+        });
+    }
+
+    /** Returns the parent rows of a chunk's child rows, with the parent row count for orphans. */
+    public BitSet findParentRows(ReleaseManifest manifest, int chunkId, String childTable, BitSet childRows) {
+        BitSet parents = new BitSet();
+        try (ChunkVisit visit = openVisit(manifest, chunkId)) {
+            int parentCount =
+                    manifest.getRowCount(chunkId, visit.getSchema(childTable).parent());
+            for (int row = childRows.nextSetBit(0); row >= 0; ) {
+                PageDirectory directory = visit.getSource(childTable).getDirectory();
+                int parent = directory.findParent(row);
+                parents.set(parent);
+                row = parent == parentCount ? -1 : childRows.nextSetBit(directory.getChildOffset(parent + 1));
+            }
+        }
+        return parents;
+    }
+
+    /** Returns the bytes of the pages and records that scans have loaded, whether from disk or from the page cache. */
+    public long getBytesRead() {
+        return bytesRead.sum();
+    }
+
+    /** Returns the native memory of the read buffers, in use or not. */
+    public long getBufferBytes() {
+        return pool.getAllocatedBytes();
+    }
+
+    /** Frees the read buffers that were not needed since the previous call. */
+    public void freeIdleBuffers() {
+        pool.freeIdleSlabs();
+    }
+
+    /** Returns the reads that {@code planner} adds, or frees their buffers if it fails. */
+    SegmentReads planReads(long estimatedBytes, Consumer<SegmentReads> planner) {
+        SegmentReads reads = new SegmentReads(pool, throttle, 2 * estimatedBytes);
+        try {
+            planner.accept(reads);
+            return reads;
+        } catch (RuntimeException | Error e) {
+            reads.close();
+            throw e;
+        }
+    }
+
+    Source selectSource(ScanFile file, long offset, long length, boolean admitted) {
+        if (mode == ScanMode.DIRECT) {
+            return Source.DISK;
+        }
+        if (file.mapping != null && file.file.isCached(offset, length)) {
+            return mode == ScanMode.MAPPED || mode == ScanMode.AUTO && columnCache.isComplete()
+                    ? Source.MAPPING
+                    : Source.PAGE_CACHE;
+        }
+        return admitted || mode != ScanMode.AUTO ? Source.DISK_THROUGH_PAGE_CACHE : Source.DISK;
+    }
+
+    private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkVisit, ChunkScan> factory) {
+        ChunkVisit visit = openVisit(manifest, chunkId);
+        try {
+            return factory.apply(visit);
+        } catch (RuntimeException | Error e) {
+            visit.close();
+            throw e;
+        }
+    }
+
+    private ChunkVisit openVisit(ReleaseManifest manifest, int chunkId) {
+        return new ChunkVisit(
+                manifest,
+                chunkId,
+                bytesRead,
+                (name, entry, counter) ->
+                        new ScanFile(files.openFile(name, entry, IoClass.SCAN_DEMAND), throttle, counter));
+    }
+}

@@ -1,0 +1,170 @@
+package org.skyshard.storage.scan;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.io.IoScheduler;
+
+/** The reads of one segment, and their buffers. One thread adds them; then any threads execute them. */
+public final class SegmentReads implements AutoCloseable {
+    /** Where bytes come from. */
+    enum Source {
+        /** They are resident, and used in place. */
+        MAPPING,
+        /** They are resident, but might be evicted before their use, and a page fault would read megabytes. */
+        PAGE_CACHE,
+        DISK_THROUGH_PAGE_CACHE,
+        DISK;
+
+        boolean isResident() {
+            return this == MAPPING || this == PAGE_CACHE;
+        }
+    }
+
+    /** Bytes {@code [offset, end)} of a file. */
+    record Part(long offset, long end, Source source) {}
+
+    /** @param usedBytes excludes gaps and alignment */
+    private record Read(
+            ScanFile file,
+            Source source,
+            long offset,
+            @Nullable MemorySegment buffer,
+            long usedBytes) {}
+
+    private final BufferPool pool;
+    private final ScanThrottle throttle;
+    private final long maximumBufferBytes;
+    private final List<Read> reads = new ArrayList<>();
+    private final List<Runnable> completionActions = new ArrayList<>();
+    private final AtomicInteger finishedReadCount = new AtomicInteger();
+    private long bufferBytes;
+    private long totalUsedBytes;
+    private volatile boolean closed;
+
+    /** @param maximumBufferBytes bounds a segment that is far larger than estimated; the rest is then read on demand */
+    SegmentReads(BufferPool pool, ScanThrottle throttle, long maximumBufferBytes) {
+        this.pool = pool;
+        this.throttle = throttle;
+        this.maximumBufferBytes = maximumBufferBytes;
+    }
+
+    public int getReadCount() {
+        return reads.size();
+    }
+
+    /** Returns the bytes that are read or mapped, without gaps and alignment. */
+    public long getUsedBytes() {
+        return totalUsedBytes;
+    }
+
+    public long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    /** Returns the bytes that waited for the disk or for the rate limit. */
+    public long executeRead(int index) {
+        Read read = reads.get(index);
+        long completionNanos = throttle.scheduleReads(read.usedBytes, 1);
+        try {
+            if (read.buffer != null) {
+                read.file.readBuffer(read.offset, read.buffer, read.source == Source.DISK);
+            }
+        } catch (IOException e) {
+            throw read.file.reportCorruption(e);
+        }
+        ScanThrottle.waitUntil(completionNanos);
+        read.file.byteCounter.accept(read.usedBytes);
+        if (finishedReadCount.incrementAndGet() == reads.size()) {
+            completionActions.forEach(Runnable::run);
+        }
+        return waitsFor(read.source) ? read.usedBytes : 0;
+    }
+
+    /** No read may be running, and no slice of the segment. */
+    @Override
+    public void close() {
+        closed = true;
+        for (Read read : reads) {
+            if (read.buffer != null) {
+                pool.releaseBuffer(read.buffer);
+            }
+        }
+        reads.clear();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean waitsFor(Source source) {
+        return !source.isResident() || throttle.isLimited();
+    }
+
+    /** Runs the action after the last read. There must be a read. */
+    void runAfterReads(Runnable action) {
+        completionActions.add(action);
+    }
+
+    /**
+     * Plans the reads of disjoint parts of a file, and adds the memory that will hold each to {@code ranges}.
+     *
+     * @param maximumGapBytes the largest gap between two parts that one read spans
+     */
+    void addParts(ScanFile file, List<Part> parts, int maximumGapBytes, Map<Long, MemorySegment> ranges) {
+        parts.sort(Comparator.comparingLong(Part::offset));
+        List<Part> group = new ArrayList<>();
+        long groupLimit = 0;
+        for (Part part : parts) {
+            for (long offset = part.offset; offset < part.end; offset = group.getLast().end) {
+                if (!group.isEmpty()
+                        && (offset >= groupLimit
+                                || offset - group.getLast().end > maximumGapBytes
+                                || part.source != group.getLast().source)) {
+                    addRead(file, group, ranges);
+                    group.clear();
+                }
+                if (group.isEmpty()) {
+                    groupLimit = (offset & -BufferPool.ALIGNMENT) + IoScheduler.MAXIMUM_REQUEST_BYTES;
+                }
+                group.add(new Part(offset, Math.min(part.end, groupLimit), part.source));
+            }
+        }
+        if (!group.isEmpty()) {
+            addRead(file, group, ranges);
+        }
+    }
+
+    private void addRead(ScanFile file, List<Part> parts, Map<Long, MemorySegment> ranges) {
+        Source source = parts.getFirst().source;
+        long offset = 0;
+        MemorySegment buffer = null;
+        if (source != Source.MAPPING) {
+            if (bufferBytes >= maximumBufferBytes) {
+                return;
+            }
+            offset = parts.getFirst().offset & -BufferPool.ALIGNMENT;
+            buffer = pool.acquireBuffer(
+                    Math.ceilDiv(parts.getLast().end - offset, BufferPool.ALIGNMENT) * BufferPool.ALIGNMENT);
+            bufferBytes += buffer.byteSize();
+        }
+        MemorySegment memory = buffer == null ? Objects.requireNonNull(file.mapping) : buffer;
+        long usedBytes = 0;
+        for (Part part : parts) {
+            ranges.put(part.offset, memory.asSlice(part.offset - offset, part.end - part.offset));
+            usedBytes += part.end - part.offset;
+        }
+        totalUsedBytes += usedBytes;
+        if (buffer != null || throttle.isLimited()) {
+            reads.add(new Read(file, source, offset, buffer, usedBytes));
+        } else {
+            file.byteCounter.accept(usedBytes);
+        }
+    }
+}

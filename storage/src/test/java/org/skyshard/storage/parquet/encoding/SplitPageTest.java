@@ -1,0 +1,88 @@
+package org.skyshard.storage.parquet.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.Encoding;
+import org.junit.jupiter.api.Test;
+
+class SplitPageTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void zstandardAndOurDecoderReadRandomPlanes() {
+        SplitPageEncoder encoder = new SplitPageEncoder();
+        Set<Integer> bitWidths = new HashSet<>();
+        for (int attempt = 0; attempt < 3000; attempt++) {
+            int count = attempt < 300 ? attempt : random.nextInt(256, attempt % 50 == 0 ? 8193 : 700);
+            int width = random.nextBoolean() ? 4 : 8;
+            ByteSink levels = new ByteSink();
+            levels.writeInt(attempt);
+            byte[] split = Arrays.copyOf(levels.toByteArray(), 4 + count * width);
+            byte[] plain = split.clone();
+            long[] words = new long[count + 3];
+            for (int plane = 0; plane < width; plane++) {
+                int[] values = drawByteValues();
+                for (int index = 0; index < count; index++) {
+                    long value = values[random.nextInt(values.length)];
+                    words[3 + index] |= value << 8 * plane;
+                    split[4 + plane * count + index] = (byte) value;
+                    plain[4 + index * width + plane] = (byte) value;
+                }
+            }
+            encoder.encodePage(levels, words, 3, 3 + count, width);
+            assertThat(Arrays.mismatch(Zstd.decompress(encoder.frame.toByteArray(), split.length), split))
+                    .isEqualTo(-1);
+            assertThat(Arrays.mismatch(Arrays.copyOf(decodePage(encoder, count, width), plain.length), plain))
+                    .isEqualTo(-1);
+            if (encoder.alphabets.size() > 1) {
+                bitWidths.add(
+                        ByteAlphabet.parse(encoder.alphabets.getArray(), 1).bitWidth());
+            }
+        }
+        assertThat(bitWidths).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void vectorKernelsEqualTheScalarOnes() {
+        byte[] source = new byte[5000];
+        random.nextBytes(source);
+        byte[] actual = new byte[5000];
+        byte[] expected = new byte[5000];
+        for (int bitWidth = 1; bitWidth <= ByteAlphabet.MAXIMUM_BIT_WIDTH; bitWidth++) {
+            ByteAlphabet alphabet = new ByteAlphabet(bitWidth, 3, 1, 50, bitWidth, 130);
+            PlaneKernels.unpackReversed(source, 3, 999, alphabet, actual, 1200);
+            PlaneKernels.unpackReversedScalar(source, 3, 999, alphabet, expected, 1200);
+            assertThat(Arrays.copyOfRange(actual, 201, 1300)).isEqualTo(Arrays.copyOfRange(expected, 201, 1300));
+        }
+        int[] offsets = {0, 7, 3001, 1500, 2222};
+        PlaneKernels.interleavePlanes(source, offsets, 1, 999, actual, 0);
+        PlaneKernels.interleavePlanesScalar(source, offsets, 1, 999, expected, 0);
+        assertThat(Arrays.copyOf(actual, 3996)).isEqualTo(Arrays.copyOf(expected, 3996));
+    }
+
+    private static byte[] decodePage(SplitPageEncoder encoder, int count, int width) {
+        byte[] stored = Bytes.concat(encoder.alphabets.toByteArray(), new byte[1], encoder.frame.toByteArray());
+        PageEntry page = new PageEntry(0, stored.length, 0, count, Encoding.BYTE_STREAM_SPLIT, 0, 0);
+        SplitPageDecoder decoder = new SplitPageDecoder();
+        System.arraycopy(stored, 0, decoder.prepareBuffer(page, width), 0, stored.length);
+        return decoder.decodePage(page, width, new byte[0]);
+    }
+
+    /** Returns a few runs of values, often at the ends of the range. */
+    private int[] drawByteValues() {
+        return IntStream.range(0, random.nextInt(1, 5))
+                .flatMap(_ -> {
+                    int start = random.nextInt(4) == 0 ? random.nextInt(-2, 2) : random.nextInt(256);
+                    return IntStream.rangeClosed(start, start + random.nextInt(1 << random.nextInt(8)));
+                })
+                .map(value -> value & 0xFF)
+                .toArray();
+    }
+}

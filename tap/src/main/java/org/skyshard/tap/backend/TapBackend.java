@@ -1,0 +1,34 @@
+package org.skyshard.tap.backend;
+
+import java.util.List;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.QueryService;
+
+/** What the HTTP layer needs from a coordinator. Thread-safe. */
+public interface TapBackend {
+    /** A HEALPix cell, and the rows of partitioned tables in it. */
+    record Chunk(int order, long cell, long rowCount) {}
+
+    /** A chunk with fewer live replicas than it was placed with. */
+    record DegradedChunk(int chunkId, int liveReplicaCount) {}
+
+    record ReplicaHealth(int replicaCount, List<DegradedChunk> degradedChunks, List<String> unavailableWorkers) {}
+
+    QueryService getQueryService();
+
+    JobService getJobService();
+
+    PublishedReleases getReleases();
+
+    /** Returns the chunks of a published release, by chunk ID, which is HEALPix order. */
+    List<Chunk> listChunks(String release);
+
+    ReplicaHealth getReplicaHealth(String release);
+
+    /** Returns the live coordinators and workers. */
+    List<NodeInfo> listNodes();
+
+    /** Returns the reasons why this coordinator cannot serve queries; empty if it can. */
+    List<String> findReadinessProblems();
+}

@@ -1,0 +1,127 @@
+package org.skyshard.worker.warmup;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the JIT compiler compile a worker's executor in the background, since Vector API code is hundreds of times slower
+ * until then. It starts once the worker holds or receives a release, and stops early when users' scans take over. See
+ * journal/cold-start.md.
+ */
+public final class ExecutorWarmUp implements AutoCloseable {
+    /**
+     * The default threshold of {@code scan.warm_up}. The warm-up takes about 30 s of processor time, which many small
+     * workers on one machine would spend at once, whether or not they later scan. Enable it for a small worker that has
+     * idle cores after its start.
+     */
+    private static final int MIN_CORE_COUNT = 4;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ExecutorWarmUp.class);
+    /** The warm-up's memory is in no budget, so a smaller heap could run out during a load. */
+    private static final long MIN_HEAP_BYTES = 1 << 30;
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final int ROUND_COUNT = 40;
+    /** Scans of this many bytes have run the kernels that users need more often than the warm-up would. */
+    private static final long MAX_SCAN_BYTES = 256 << 20;
+
+    private final NodeRuntime runtime;
+    private final Runnable onCompletion;
+    private volatile boolean closed;
+
+    private ExecutorWarmUp(NodeRuntime runtime, Runnable onCompletion) {
+        this.runtime = runtime;
+        this.onCompletion = onCompletion;
+    }
+
+    /** {@code onCompletion} runs after a warm-up during which the worker neither read nor loaded release data. */
+    public static ExecutorWarmUp startWarmUp(NodeRuntime runtime, Runnable onCompletion) {
+        ExecutorWarmUp warmUp = new ExecutorWarmUp(runtime, onCompletion);
+        NodeConfiguration configuration = runtime.getConfiguration();
+        boolean isEnabledByDefault = configuration.coreCount() >= MIN_CORE_COUNT
+                && configuration.memoryBytes() >= MIN_HEAP_BYTES
+                && hasOptimizingCompiler();
+        if (configuration.settings().findValue(NodeSettings.SCAN_WARM_UP).orElse(isEnabledByDefault)) {
+            Thread.ofPlatform().daemon().name("warm-up").start(warmUp::runWarmUp);
+        }
+        return warmUp;
+    }
+
+    private void runWarmUp() {
+        while (!closed && !hasRelease()) {
+            Concurrency.sleepFor(POLL_INTERVAL);
+        }
+        Path directory = runtime.getFileStore().createTemporaryPath();
+        try {
+            try {
+                runRounds(directory);
+            } finally {
+                LocalFileStore.deleteTree(directory);
+            }
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("the warm-up failed, so the first scans will be slower", failure);
+        }
+        if (!closed
+                && getCounter("scan_bytes_read") + getCounter("lookup_bytes_read") + getCounter("ingest_units_run")
+                        == 0) {
+            onCompletion.run();
+        }
+    }
+
+    private void runRounds(Path directory) throws IOException {
+        if (!isNeeded()) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        ReleaseManifest manifest = SampleRelease.writeRelease(directory);
+        List<QueryPlan> plans = SamplePlanner.planQueries(manifest);
+        int round = 0;
+        try (SampleRunner runner = new SampleRunner(directory, manifest)) {
+            for (; round < ROUND_COUNT && isNeeded(); round++) {
+                runner.executePlans(plans);
+            }
+        }
+        LOG.info(
+                "the warm-up ran {} of {} rounds in {} ms",
+                round,
+                ROUND_COUNT,
+                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    private boolean hasRelease() {
+        return !runtime.getFileStore().listDirectory("releases").isEmpty() || getCounter("ingest_units_run") > 0;
+    }
+
+    private boolean isNeeded() {
+        return !closed && getCounter("scan_bytes_read") < MAX_SCAN_BYTES;
+    }
+
+    private long getCounter(String name) {
+        return runtime.getCounters().createSnapshot().getOrDefault(name, 0L);
+    }
+
+    private static boolean hasOptimizingCompiler() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue()
+                .equals("4");
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}
