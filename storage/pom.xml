@@ -39,7 +39,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-28</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -38,6 +38,15 @@ class ArchitectureTest {
     }
 
     @Test
+    void cachesUseCaffeine() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.google.common.cache")
+                .check(CLASSES);
+    }
+
+    @Test
     void workersPlanOnlyWarmUpQueries() {
         noClasses()
                 .that()

@@ -1,9 +1,9 @@
 package org.skyshard.ingest;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,7 +53,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final ExecutorService diskExecutor;
 
     /** By release, then by ID. A context has no timeout, because one unit may run for hours. */
-    private final Map<String, Cache<String, LoadPhase>> phases = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, LoadPhase>> phases = new ConcurrentHashMap<>();
 
     /** By release. */
     private final Map<String, Set<String>> liveWorkerIds = new ConcurrentHashMap<>();
@@ -83,14 +83,19 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             String release = context.getKey().getRelease();
             retention.registerLoad(release, context.getDirectory());
             ShuffleReader input = new ShuffleReader(runtime, store, context, worker -> isLive(release, worker));
-            phases.computeIfAbsent(
-                            release,
-                            _ -> CacheBuilder.newBuilder()
-                                    .concurrencyLevel(1)
-                                    .maximumSize(MAXIMUM_CONTEXTS_PER_RELEASE)
-                                    .build())
+            phases.computeIfAbsent(release, _ -> createContextMap())
                     .put(context.getId(), new LoadPhase(context, input));
             return Acknowledgment.getDefaultInstance();
+        });
+    }
+
+    /** Evicts in LRU order: a frequency-based cache would keep finished phases and drop a new one. */
+    private static Map<String, LoadPhase> createContextMap() {
+        return Collections.synchronizedMap(new LinkedHashMap<>(MAXIMUM_CONTEXTS_PER_RELEASE, 1, true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<String, LoadPhase> eldest) {
+                return size() > MAXIMUM_CONTEXTS_PER_RELEASE;
+            }
         });
     }
 
@@ -98,7 +103,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     public void runUnit(UnitRequest request, StreamObserver<UnitResult> observer) {
         RpcErrors.sendResponse(observer, () -> {
             LoadPhase phase = phases.values().stream()
-                    .map(contexts -> contexts.getIfPresent(request.getContextId()))
+                    .map(contexts -> contexts.get(request.getContextId()))
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElseThrow(() -> new SkyshardException(

@@ -2,18 +2,17 @@ package org.skyshard.planner;
 
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.SingleReleaseContext;
 
 /** Plans typical queries on an imaginary release until the JIT compiler has seen the planner's common paths. */
-final class WarmUpWorkload implements PlanningContext {
+final class WarmUpWorkload {
     private static final int ROUND_COUNT = 50;
     private static final List<String> QUERIES = List.of(
             "SELECT * FROM parent WHERE id = 1",
@@ -24,7 +23,7 @@ final class WarmUpWorkload implements PlanningContext {
             "SELECT a.id, RANK() OVER (PARTITION BY a.id ORDER BY b.x) FROM parent a, parent b"
                     + " WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.001 AND a.x > (SELECT MIN(x) FROM child)");
 
-    private final ReleaseSchema release = new ReleaseSchema(
+    private static final ReleaseSchema RELEASE = new ReleaseSchema(
             "example",
             "",
             0.01,
@@ -34,35 +33,15 @@ final class WarmUpWorkload implements PlanningContext {
     private WarmUpWorkload() {}
 
     static void run(Planner planner) {
-        PlanningContext context = new WarmUpWorkload();
         for (int round = 0; round < ROUND_COUNT; round++) {
-            QUERIES.forEach(sql -> planner.plan(sql, context));
+            var _ = planQueries(planner);
         }
     }
 
-    @Override
-    public List<String> getReleaseNames() {
-        return List.of(release.name());
-    }
-
-    @Override
-    public ReleaseSchema pinRelease(@Nullable String name) {
-        return release;
-    }
-
-    @Override
-    public List<AttachedTable> getAttachedTables(String schemaName) {
-        return List.of();
-    }
-
-    @Override
-    public int getWorkerCount() {
-        return 1;
-    }
-
-    @Override
-    public long getRandomSeed() {
-        return 0;
+    static List<PlannedQuery> planQueries(Planner planner) {
+        return QUERIES.stream()
+                .map(sql -> planner.plan(sql, new SingleReleaseContext(RELEASE)))
+                .toList();
     }
 
     private static TableSchema createTable(String name, TableKind kind, String parent) {

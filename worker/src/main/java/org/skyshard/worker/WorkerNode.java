@@ -1,7 +1,7 @@
 package org.skyshard.worker;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.skyshard.cluster.NodeRuntime;
@@ -24,7 +24,7 @@ public final class WorkerNode implements AutoCloseable {
     private final ConvoyScheduler convoys;
 
     private final Cache<String, Boolean> expensiveQueryIds =
-            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
+            Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
     private final LookupRunner lookups;
     private final TaskExecutor executor;
     private final TaskService taskService;

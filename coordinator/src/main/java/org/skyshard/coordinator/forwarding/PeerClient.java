@@ -28,7 +28,7 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.coordinator.query.StreamedResult;
-import org.skyshard.exchange.partial.FrameCodec;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Obtains results from a {@link PeerService}. A wait fails with UNAVAILABLE when the peer answers no probe. Thread-safe. */
 final class PeerClient {

@@ -36,9 +36,9 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHandle;
 import org.skyshard.coordinator.protocol.ResultHeader;
-import org.skyshard.exchange.partial.FrameCodec;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Answers for a coordinator that is cut off, which has authenticated the user. It never forwards a request again. */
 public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceImplBase {

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -12,6 +11,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
@@ -181,11 +181,10 @@ final class JobRun implements Runnable {
 
     private QueryRequest readUploads(JobRecord record, JobRequest request) {
         Map<String, String> parameters = request.getParametersMap();
-        String rowLimit = parameters.get("MAXREC");
         return new QueryRequest(
                 record.getUser(),
                 parameters.getOrDefault("QUERY", ""),
-                rowLimit == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(rowLimit.strip())),
+                TapParameters.parseRowLimit(parameters),
                 request.getUploadsList().stream()
                         .map(file -> StoredTables.decodeTable(context.files().readMessage(file, StoredTable.parser())))
                         .toList(),

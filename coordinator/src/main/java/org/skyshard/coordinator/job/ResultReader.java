@@ -21,8 +21,8 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.RowRangeSource;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.exchange.partial.FrameCodec;
 import org.skyshard.exchange.protocol.FrameBlock;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Streams blocks of a stored result. For one thread. */
 final class ResultReader implements BatchSource {

@@ -29,7 +29,6 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.exchange.partial.FrameCodec;
 import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
@@ -40,6 +39,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.executor.api.FrameCodec;
 
 /**
  * Makes a job's result durable. A large partial stays on the worker that produced it and is copied from there, while

@@ -11,7 +11,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.protocol.StoredColumn;
 import org.skyshard.coordinator.protocol.StoredTable;
-import org.skyshard.exchange.partial.FrameCodec;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Converts uploads and result columns to and from their stored form. */
 public final class StoredTables {

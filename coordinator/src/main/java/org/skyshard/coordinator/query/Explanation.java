@@ -12,8 +12,8 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.partial.FrameCodec;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.executor.api.FrameCodec;
 import org.skyshard.planner.PlanFormatter;
 
 /** The result of EXPLAIN and EXPLAIN ANALYZE: one row for each line of text. */

@@ -5,6 +5,7 @@ import java.util.zip.CRC32C;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.exchange.protocol.FrameBlock;
 import org.skyshard.exchange.protocol.FrameIndex;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Verifies a file of frames and divides it into blocks, at any of which a reader can start. For one thread. */
 public final class FrameIndexer {

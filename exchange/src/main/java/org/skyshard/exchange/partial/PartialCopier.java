@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Both ends of the transfer that makes a replica of a partial, with one file for each of the original's. */
 public final class PartialCopier {

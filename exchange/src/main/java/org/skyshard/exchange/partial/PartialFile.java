@@ -19,6 +19,7 @@ import org.skyshard.common.io.IoClass;
 import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.PartialIndex;
+import org.skyshard.executor.api.FrameCodec;
 
 /**
  * A sealed partial result on the local disk: a file of frames, and beside it {@code NAME.index}, which is one frame

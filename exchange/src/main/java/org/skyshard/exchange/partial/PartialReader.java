@@ -8,6 +8,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.executor.api.FrameCodec;
 
 /** Reads one partition of a list of partial results, in list order. A lost one is an {@link UnreadablePartialException}. */
 public final class PartialReader implements BatchSource {

@@ -26,6 +26,7 @@ import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialIndex;
+import org.skyshard.executor.api.FrameCodec;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.hash.KeyHashes;

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate;
 
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -8,16 +9,15 @@ import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanNode;
 
 /** A COMPLETE or FINAL aggregate over input in any order. It emits its groups at the end of each unit. */
-final class HashAggregateOperator implements Operator {
+final class HashAggregateOperator extends ForwardingOperator {
     private final boolean merging;
     private final OperandLayout operands;
     private final RadixAggregation aggregation;
-    private final Operator downstream;
 
     HashAggregateOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+        super(downstream);
         merging = node.getAggregate().getMode() == Aggregate.Mode.FINAL;
         operands = new OperandLayout(node);
-        this.downstream = downstream;
         aggregation = new RadixAggregation(operands, context, 1);
     }
 
@@ -36,16 +36,6 @@ final class HashAggregateOperator implements Operator {
     public void finishUnit() {
         aggregation.emitResults(downstream);
         downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 
     @Override

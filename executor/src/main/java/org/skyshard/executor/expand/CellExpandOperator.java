@@ -12,6 +12,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.expression.ExpressionEvaluator;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -23,11 +24,10 @@ import org.skyshard.plan.PlanNode;
  * Emits each row once for each HEALPix cell that its circle may touch, with the cell as a new last column. Stored rows
  * are in HEALPix order, so a cover is computed for a slightly larger circle and reused while the next circles fit in it.
  */
-public final class CellExpandOperator implements Operator {
+public final class CellExpandOperator extends ForwardingOperator {
     private final CellExpand expand;
     private final int inputColumnCount;
     private final ExecutionContext context;
-    private final Operator downstream;
     private final ExpressionEvaluator radiusEvaluator;
     private final double slackDegrees;
     private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
@@ -37,10 +37,10 @@ public final class CellExpandOperator implements Operator {
     private long[] cellRanges = {};
 
     private CellExpandOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+        super(downstream);
         expand = node.getCellExpand();
         inputColumnCount = node.getOutputTypesCount() - 1;
         this.context = context;
-        this.downstream = downstream;
         radiusEvaluator = new ExpressionEvaluator(expand.getRadius());
         slackDegrees = Healpix.getCellRadius(expand.getOrder()) / 8;
     }
@@ -70,16 +70,6 @@ public final class CellExpandOperator implements Operator {
         // The output of a unit must not depend on which units preceded it.
         coveredCone = new Cone(0, 0, -1);
         downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 
     private void coverCircle(double ra, double dec, double radius) {

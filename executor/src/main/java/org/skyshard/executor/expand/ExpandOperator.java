@@ -6,6 +6,7 @@ import java.util.Map;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.expression.ExpressionEvaluator;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
@@ -15,16 +16,15 @@ import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Project;
 
 /** Emits each input batch once for each projection (grouping sets). */
-public final class ExpandOperator implements Operator {
+public final class ExpandOperator extends ForwardingOperator {
     private final List<List<Expression>> projections;
     private final Map<Expression, ExpressionEvaluator> evaluators = new HashMap<>();
-    private final Operator downstream;
 
     private ExpandOperator(Expand expand, Operator downstream) {
+        super(downstream);
         projections = expand.getProjectionsList().stream()
                 .map(Project::getExpressionsList)
                 .toList();
-        this.downstream = downstream;
     }
 
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
@@ -60,20 +60,5 @@ public final class ExpandOperator implements Operator {
                 }
             });
         }
-    }
-
-    @Override
-    public void finishUnit() {
-        downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 }

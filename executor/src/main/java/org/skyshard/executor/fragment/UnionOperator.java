@@ -1,18 +1,18 @@
 package org.skyshard.executor.fragment;
 
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 
 /** UNION ALL: the downstream operator of all its inputs. It ends a unit, or flushes, once all of them have. */
-final class UnionOperator implements Operator {
+final class UnionOperator extends ForwardingOperator {
     private final int inputCount;
-    private final Operator downstream;
     private int finishedCount;
     private int flushedCount;
 
     UnionOperator(int inputCount, Operator downstream) {
+        super(downstream);
         this.inputCount = inputCount;
-        this.downstream = downstream;
     }
 
     @Override
@@ -34,10 +34,5 @@ final class UnionOperator implements Operator {
             flushedCount = 0;
             downstream.flush();
         }
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 }

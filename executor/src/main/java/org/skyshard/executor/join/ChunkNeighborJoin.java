@@ -4,16 +4,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
 
 /** A neighbor join whose right input is the current chunk with its overlap. It consumes the left input. */
-public final class ChunkNeighborJoin implements Operator {
+public final class ChunkNeighborJoin extends ForwardingOperator {
     private final PlanNode node;
     private final Supplier<ChunkData> currentChunk;
-    private final Operator downstream;
     private final PairEmitter emitter;
     private JoinRegistry registry = new JoinRegistry();
     private JoinRegistry.Demand previousDemand = JoinRegistry.Demand.NONE;
@@ -22,9 +22,9 @@ public final class ChunkNeighborJoin implements Operator {
 
     private ChunkNeighborJoin(
             PlanNode node, ExecutionContext context, Supplier<ChunkData> currentChunk, Operator downstream) {
+        super(downstream);
         this.node = node;
         this.currentChunk = currentChunk;
-        this.downstream = downstream;
         emitter = new PairEmitter(JoinDefinition.create(node), context, downstream);
     }
 
@@ -59,16 +59,6 @@ public final class ChunkNeighborJoin implements Operator {
         previousDemand = registry.getObserved();
         close();
         downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 
     @Override

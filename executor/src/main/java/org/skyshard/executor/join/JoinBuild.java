@@ -7,6 +7,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.executor.aggregate.clustered.Clusters;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
@@ -139,14 +140,13 @@ public final class JoinBuild implements Operator {
         }
     }
 
-    private final class Probe implements Operator {
-        private final Operator downstream;
+    private final class Probe extends ForwardingOperator {
         private final PairEmitter emitter;
         private JoinTable.@Nullable PairFinder finder;
         private @Nullable SpilledJoin spilledJoin;
 
         Probe(Operator downstream) {
-            this.downstream = downstream;
+            super(downstream);
             emitter = new PairEmitter(definition, context, downstream);
         }
 
@@ -189,11 +189,6 @@ public final class JoinBuild implements Operator {
                 close();
             }
             downstream.flush();
-        }
-
-        @Override
-        public boolean isSatisfied() {
-            return downstream.isSatisfied();
         }
 
         @Override

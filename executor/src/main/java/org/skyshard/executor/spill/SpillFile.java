@@ -1,31 +1,30 @@
 package org.skyshard.executor.spill;
 
-import java.io.DataInputStream;
+import com.google.common.io.CountingInputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.api.FrameCodec;
 
 /**
- * A temporary sequence of batches. One thread appends; after {@link #finishWriting}, any threads may read. Each record
- * is its length and CRC-32C (4 bytes each) and a {@link BatchCodec} payload. The file is created on the first append.
+ * A temporary sequence of batches. One thread appends; after {@link #finishWriting}, any threads may read. The
+ * format is {@link FrameCodec}'s. The file is created on the first append.
  */
 public final class SpillFile implements AutoCloseable {
-    private static final int HEADER_BYTES = 8;
-
     private final ExecutionContext context;
     private @Nullable Path path;
     private @Nullable OutputStream output;
@@ -41,20 +40,15 @@ public final class SpillFile implements AutoCloseable {
             return;
         }
         context.checkCancelled();
-        byte[] payload = BatchCodec.encode(batch);
-        context.reserveDisk(HEADER_BYTES + payload.length);
-        byteCount += HEADER_BYTES + payload.length;
+        ByteString frame = FrameCodec.encodeFrame(batch);
+        context.reserveDisk(frame.size());
+        byteCount += frame.size();
         try {
             if (path == null) {
                 path = context.createSpillFile();
                 output = DiskFiles.newOutputStream(path, context.getSpillIoClass());
             }
-            OutputStream stream = Objects.requireNonNull(output, "append after finishWriting");
-            stream.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(payload.length)
-                    .putInt(computeChecksum(payload))
-                    .array());
-            stream.write(payload);
+            frame.writeTo(Objects.requireNonNull(output, "append after finishWriting"));
         } catch (IOException failure) {
             throw createFailure(ErrorCode.RESOURCE_EXHAUSTED, "write", failure);
         }
@@ -93,9 +87,9 @@ public final class SpillFile implements AutoCloseable {
         }
         try {
             return new RecordReader(
-                    new DataInputStream(Channels.newInputStream(
+                    Channels.newInputStream(
                             DiskFiles.openChannel(path, context.getSpillIoClass(), StandardOpenOption.READ)
-                                    .position(offset))),
+                                    .position(offset)),
                     offset);
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "open", failure);
@@ -122,46 +116,39 @@ public final class SpillFile implements AutoCloseable {
         }
     }
 
-    private static int computeChecksum(byte[] payload) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(payload);
-        return (int) checksum.getValue();
-    }
-
-    private SkyshardException createFailure(ErrorCode code, String action, IOException cause) {
+    private SkyshardException createFailure(ErrorCode code, String action, Exception cause) {
         return new SkyshardException(code, "cannot " + action + " spill file " + path + ": " + cause, cause);
     }
 
     private final class RecordReader implements BatchSource {
-        private final DataInputStream input;
-        private long position;
+        private final FrameCodec.Reader frames = new FrameCodec.Reader();
+        private final CountingInputStream input;
+        private final long startOffset;
 
-        RecordReader(DataInputStream input, long position) {
-            this.input = input;
-            this.position = position;
+        RecordReader(InputStream input, long startOffset) {
+            this.input = new CountingInputStream(input);
+            this.startOffset = startOffset;
         }
 
         @Override
         public @Nullable Batch readBatch() {
-            if (position == byteCount) {
+            long offset = startOffset + input.getCount();
+            if (offset == byteCount) {
                 return null;
             }
             context.checkCancelled();
             try {
-                ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-                input.readFully(header.array());
-                int length = header.getInt();
-                if (length <= 0 || length > byteCount - position) {
-                    throw createCorruptionFailure("invalid record length " + length);
+                Batch batch = frames.readFrame(input);
+                if (batch == null) {
+                    throw new SkyshardException(ErrorCode.CORRUPT_DATA, "a frame is missing");
                 }
-                byte[] payload = new byte[length];
-                input.readFully(payload);
-                if (computeChecksum(payload) != header.getInt()) {
-                    throw createCorruptionFailure("checksum mismatch");
-                }
-                position += HEADER_BYTES + length;
-                return BatchCodec.decode(payload);
-            } catch (IOException failure) {
+                return batch;
+            } catch (SkyshardException failure) {
+                throw new SkyshardException(
+                        failure.getCode(),
+                        failure.getMessage() + " in spill file " + path + " at offset " + offset,
+                        failure);
+            } catch (UncheckedIOException failure) {
                 throw createFailure(ErrorCode.UNAVAILABLE, "read", failure);
             }
         }
@@ -173,11 +160,6 @@ public final class SpillFile implements AutoCloseable {
             } catch (IOException failure) {
                 throw createFailure(ErrorCode.UNAVAILABLE, "close", failure);
             }
-        }
-
-        private SkyshardException createCorruptionFailure(String cause) {
-            return new SkyshardException(
-                    ErrorCode.CORRUPT_DATA, cause + " in spill file " + path + " at offset " + position);
         }
     }
 }

@@ -10,6 +10,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.aggregate.clustered.ClusterAligner;
 import org.skyshard.executor.aggregate.clustered.Clusters;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -21,7 +22,7 @@ import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Window;
 
 /** A window over input in any order, which it sorts externally by the partition columns and the order keys. */
-final class SortingWindowOperator implements Operator {
+final class SortingWindowOperator extends ForwardingOperator {
     /** Exceeds what the aligner buffers of small partitions. */
     private static final int MINIMUM_ROW_LIMIT = 3 * Batch.TARGET_ROW_COUNT;
 
@@ -37,11 +38,10 @@ final class SortingWindowOperator implements Operator {
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
     private final ExecutionContext context;
-    private final Operator downstream;
 
     SortingWindowOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+        super(downstream);
         this.context = context;
-        this.downstream = downstream;
         Window window = node.getWindow();
         List<DataType> types = PlanTypes.getOutputTypes(node.getInputs(0));
         List<SortKey> keys = new ArrayList<>();
@@ -77,16 +77,6 @@ final class SortingWindowOperator implements Operator {
         aligner.finishInput();
         sorter.reset();
         downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 
     @Override

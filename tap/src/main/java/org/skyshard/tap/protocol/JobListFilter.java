@@ -8,6 +8,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.tap.http.RequestParameters;
 
 /** The UWS filters PHASE, AFTER and LAST of a job list. An empty list of phases accepts all. */
@@ -41,7 +42,7 @@ record JobListFilter(List<String> phases, Instant after, int limit) {
                 after == null ? Instant.MIN : UwsTimes.parseTime("AFTER", after),
                 last == null
                         ? MAX_JOB_COUNT
-                        : Math.clamp(QueryParameters.parseInteger("LAST", last, 1), 1, MAX_JOB_COUNT));
+                        : Math.clamp(TapParameters.parseInteger("LAST", last, 1), 1, MAX_JOB_COUNT));
     }
 
     /** Returns the user's matching jobs, newest first. */

@@ -10,6 +10,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.VoTableDocument;
 import org.skyshard.tap.http.Access;
@@ -64,7 +65,7 @@ public final class JobReadRoutes implements Routes {
 
     private void sendJob(HttpCall call) throws IOException {
         String wait = call.getParameters().getValue("WAIT");
-        long seconds = wait == null ? 0 : QueryParameters.parseInteger("WAIT", wait.replaceFirst("\\.\\d*$", ""), -1);
+        long seconds = wait == null ? 0 : TapParameters.parseInteger("WAIT", wait.replaceFirst("\\.\\d*$", ""), -1);
         String phaseName = call.getParameters().getValue("PHASE");
         JobPhase phase = phaseName == null
                 ? null

@@ -12,6 +12,7 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.RequestParameters;
@@ -177,7 +178,7 @@ public final class JobWriteRoutes implements Routes {
 
     /** pyvo sends whole seconds with a decimal point. UWS publishes the value as a 32-bit integer. */
     private static Duration parseDuration(String text) {
-        long seconds = QueryParameters.parseInteger("EXECUTIONDURATION", text.replaceFirst("\\.0*$", ""), 0);
+        long seconds = TapParameters.parseInteger("EXECUTIONDURATION", text.replaceFirst("\\.0*$", ""), 0);
         return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE));
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.RequestParameters;
 
@@ -52,24 +53,7 @@ record QueryParameters(String sql, ResultFormat format, OptionalLong rowLimit) {
         if (sql.isBlank()) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "parameter QUERY is missing");
         }
-        String rowLimit = parameters.get("MAXREC");
         return new QueryParameters(
-                sql,
-                ResultFormat.parseName(parameters.get("RESPONSEFORMAT")),
-                rowLimit == null ? OptionalLong.empty() : OptionalLong.of(parseInteger("MAXREC", rowLimit, 0)));
-    }
-
-    static long parseInteger(String name, String text, long minimum) {
-        try {
-            long value = Long.parseLong(text.strip());
-            if (value >= minimum) {
-                return value;
-            }
-        } catch (NumberFormatException _) {
-            // Reported below, like a value that is out of range.
-        }
-        throw new SkyshardException(
-                ErrorCode.INVALID_INPUT,
-                name + " must be an integer of at least " + minimum + ", but is '" + text + "'");
+                sql, ResultFormat.parseName(parameters.get("RESPONSEFORMAT")), TapParameters.parseRowLimit(parameters));
     }
 }

@@ -9,12 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.skyshard.common.schema.AttachedTable;
-import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.Planner;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.api.SingleReleaseContext;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Plans the queries of {@code queries.sql} in a child process, because a worker never loads Calcite. */
@@ -55,8 +53,8 @@ final class SamplePlanner {
 
     /** Reads a manifest from standard input, and writes length-delimited plans to standard output. */
     static void main() throws IOException {
-        PlanningContext context =
-                new Context(ReleaseManifest.parse(System.in.readAllBytes()).getSchema());
+        PlanningContext context = new SingleReleaseContext(
+                ReleaseManifest.parse(System.in.readAllBytes()).getSchema());
         Planner planner = new Planner();
         String queries =
                 Resources.toString(Resources.getResource(SamplePlanner.class, "queries.sql"), StandardCharsets.UTF_8);
@@ -64,32 +62,5 @@ final class SamplePlanner {
             planner.plan(sql, context).plan().writeDelimitedTo(System.out);
         }
         System.out.flush();
-    }
-
-    private record Context(ReleaseSchema release) implements PlanningContext {
-        @Override
-        public List<String> getReleaseNames() {
-            return List.of(release.name());
-        }
-
-        @Override
-        public ReleaseSchema pinRelease(@Nullable String name) {
-            return release;
-        }
-
-        @Override
-        public List<AttachedTable> getAttachedTables(String schemaName) {
-            return List.of();
-        }
-
-        @Override
-        public int getWorkerCount() {
-            return 1;
-        }
-
-        @Override
-        public long getRandomSeed() {
-            return 0;
-        }
     }
 }

@@ -7,6 +7,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -17,7 +18,7 @@ import org.skyshard.plan.PlanTypes;
 
 /** An operator over input that is clustered on one column, which turns each batch of whole clusters into one batch.
  * A cluster that is too large for memory goes through an operator that spills. */
-public final class ClusteredOperator implements Operator {
+public final class ClusteredOperator extends ForwardingOperator {
     /** Exceeds what the aligner buffers of small clusters. */
     private static final int MINIMUM_ROW_LIMIT = 3 * Batch.TARGET_ROW_COUNT;
 
@@ -30,7 +31,6 @@ public final class ClusteredOperator implements Operator {
     private final int clusteredColumn;
     private final int maximumRowCount;
     private final UnaryOperator<Operator> spillingFactory;
-    private final Operator downstream;
     private final boolean prefersCompactBatches;
     private @Nullable LargeCluster largeCluster;
 
@@ -57,7 +57,7 @@ public final class ClusteredOperator implements Operator {
             UnaryOperator<Operator> spillingFactory,
             ExecutionContext context,
             Operator downstream) {
-        this.downstream = downstream;
+        super(downstream);
         this.clusteredColumn = clusteredColumn;
         this.spillingFactory = spillingFactory;
         maximumRowCount = Math.clamp(
@@ -95,16 +95,6 @@ public final class ClusteredOperator implements Operator {
         finishLargeCluster();
         aligner.finishInput();
         downstream.finishUnit();
-    }
-
-    @Override
-    public void flush() {
-        downstream.flush();
-    }
-
-    @Override
-    public boolean isSatisfied() {
-        return downstream.isSatisfied();
     }
 
     @Override

@@ -3,9 +3,8 @@ package org.skyshard.executor.kernel.numeric;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_float;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -36,10 +35,10 @@ public record ArithmeticProgram(List<Step> steps) {
             Function.CEILING,
             Function.SQRT);
 
-    private static final LoadingCache<ArithmeticProgram, ArithmeticLoop> LOOPS = CacheBuilder.newBuilder()
+    private static final LoadingCache<ArithmeticProgram, ArithmeticLoop> LOOPS = Caffeine.newBuilder()
             .maximumSize(2048)
-            .build(CacheLoader.from(program -> GeneratedClasses.implementInterface(
-                    MethodHandles.lookup(), ArithmeticLoop.class, program::emitMethod)));
+            .build(program -> GeneratedClasses.implementInterface(
+                    MethodHandles.lookup(), ArithmeticLoop.class, program::emitMethod));
 
     // The slots of the parameters, and then of the local variables: two for each step's value and one for its array.
     private static final int INPUTS = 1;
@@ -65,7 +64,7 @@ public record ArithmeticProgram(List<Step> steps) {
 
     /** The kernel's arguments are the inputs. */
     public Kernel createKernel(double... constants) {
-        ArithmeticLoop loop = LOOPS.getUnchecked(this);
+        ArithmeticLoop loop = LOOPS.get(this);
         return (arguments, rowCount, output) -> {
             Object[] inputs = new Object[arguments.length];
             for (int index = 0; index < inputs.length; index++) {

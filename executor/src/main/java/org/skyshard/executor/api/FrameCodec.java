@@ -1,4 +1,4 @@
-package org.skyshard.exchange.partial;
+package org.skyshard.executor.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,8 +14,9 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 
 /**
- * The format of partial results, result parts and stored uploads: a sequence of frames, so that concatenation keeps it
- * valid. A frame is a big-endian 32-bit length, the CRC32C of the body, and a body in {@link BatchCodec}'s versioned format.
+ * The format of partial results, result parts, stored uploads and spill files: a sequence of frames, so that
+ * concatenation keeps it valid. A frame is a big-endian 32-bit length, the CRC32C of the body, and a body in
+ * {@link BatchCodec}'s versioned format.
  */
 public final class FrameCodec {
     private static final int HEADER_BYTES = 8;
@@ -26,7 +27,7 @@ public final class FrameCodec {
         return wrapBody(BatchCodec.encode(batch, null));
     }
 
-    static ByteString wrapBody(ByteBuffer body) {
+    public static ByteString wrapBody(ByteBuffer body) {
         ByteBuffer header =
                 ByteBuffer.allocate(HEADER_BYTES).putInt(body.remaining()).putInt(computeChecksum(body.duplicate()));
         return UnsafeByteOperations.unsafeWrap(header.array()).concat(UnsafeByteOperations.unsafeWrap(body));
@@ -65,14 +66,14 @@ public final class FrameCodec {
         }
     }
 
-    static void verifyFrames(ByteBuffer frames) {
+    public static void verifyFrames(ByteBuffer frames) {
         while (frames.hasRemaining()) {
             var _ = unwrapBody(frames);
         }
     }
 
     /** Returns the verified body of the next frame, and advances past it. An empty body is refused, since zeros would pass as one. */
-    static ByteBuffer unwrapBody(ByteBuffer frames) {
+    public static ByteBuffer unwrapBody(ByteBuffer frames) {
         int length = frames.remaining() >= HEADER_BYTES ? frames.getInt() : -1;
         if (length <= 0
                 || length > frames.remaining() - Integer.BYTES
@@ -84,7 +85,7 @@ public final class FrameCodec {
     }
 
     private static SkyshardException createCorruption() {
-        return new SkyshardException(ErrorCode.CORRUPT_DATA, "a result frame is truncated or fails its checksum");
+        return new SkyshardException(ErrorCode.CORRUPT_DATA, "a frame is truncated or fails its checksum");
     }
 
     private static int computeChecksum(ByteBuffer bytes) {
