@@ -91,6 +91,7 @@ public final class PlanFormatter {
                         "a sample of " + constraint.getSample().getFraction() + " in blocks of "
                                 + constraint.getSample().getBlockRowCount() + " row(s)";
                     case IDS -> constraint.getIds().getValuesCount() + " ID(s)";
+                    case OWN_IDS -> constraint.getOwnIds().getValuesCount() + " own ID(s)";
                     case RANGE -> {
                         ColumnRange range = constraint.getRange();
                         String name = tables.apply(constraint.getTable())

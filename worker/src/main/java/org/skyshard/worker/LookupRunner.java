@@ -99,6 +99,7 @@ final class LookupRunner implements ChunkTaskRunner {
             task.getRequest().getChunkRowsList().forEach(rows -> rowsByChunk.put(rows.getChunk(), rows));
             // The ID index has already turned the ID lists into rows.
             stage.getConstraintsList().stream()
+                    .filter(constraint -> !constraint.hasOwnIds())
                     .filter(constraint -> !constraint.hasIds() || rowsByChunk.isEmpty())
                     .map(constraint -> constraint.hasRouted()
                             ? RowConstraints.readRoutedInput(constraint.getRouted(), task)

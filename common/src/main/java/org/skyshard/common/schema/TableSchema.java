@@ -10,6 +10,7 @@ import java.util.List;
  * @param parent the name of a child's parent table, otherwise empty
  * @param rowCount exact
  * @param statistics one for each column
+ * @param ownIdColumn the ID of a child table's own rows, if it has an index
  */
 public record TableSchema(
         String name,
@@ -21,12 +22,32 @@ public record TableSchema(
         int decColumn,
         String parent,
         long rowCount,
-        List<ColumnStatistics> statistics) {
+        List<ColumnStatistics> statistics,
+        int ownIdColumn) {
     public static final int NO_COLUMN = -1;
 
     public TableSchema {
         columns = List.copyOf(columns);
         statistics = List.copyOf(statistics);
+    }
+
+    /** Creates a table without {@code ownIdColumn}. */
+    public TableSchema(
+            String name,
+            TableKind kind,
+            String description,
+            List<ColumnSchema> columns,
+            int idColumn,
+            int raColumn,
+            int decColumn,
+            String parent,
+            long rowCount,
+            List<ColumnStatistics> statistics) {
+        this(name, kind, description, columns, idColumn, raColumn, decColumn, parent, rowCount, statistics, NO_COLUMN);
+    }
+
+    public boolean hasIdIndex() {
+        return kind == TableKind.PARTITIONED || ownIdColumn != NO_COLUMN;
     }
 
     /** Omits the columns, since planning hashes tables that have a thousand. */

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.Doubles;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.plan.ChunkRouting;
+import org.skyshard.plan.IdList;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
@@ -61,27 +63,30 @@ final class ChunkSelector {
     private StageChunks selectChunks(PinnedRelease release, Stage stage) throws InterruptedException {
         ReleaseManifest manifest = release.getManifest();
         List<RowConstraint> constraints = stage.getConstraintsList().stream()
-                .filter(constraint -> !constraint.hasRouted())
+                .filter(constraint -> !constraint.hasRouted() && !constraint.hasOwnIds())
                 .map(RowConstraints::convert)
                 .toList();
-        RowConstraint.Ids shortestList = null;
-        for (RowConstraint constraint : constraints) {
-            if (constraint instanceof RowConstraint.Ids ids
-                    && (shortestList == null || ids.keys().length < shortestList.keys().length)) {
-                shortestList = ids;
-            }
-        }
+        ScanConstraint shortestList = stage.getConstraintsList().stream()
+                .filter(constraint -> constraint.hasIds() || constraint.hasOwnIds())
+                .min(Comparator.comparingInt(constraint -> getIdList(constraint).getValuesCount()))
+                .orElse(null);
         if (shortestList == null) {
             RoaringBitmap chunks = pruners.get(manifest).findChunks(stage.getSliceTable(), constraints);
             return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
         }
-        Map<Integer, ChunkRows> rowsByChunk = locator.locateKeys(release, stage.getSliceTable(), shortestList.keys());
+        long[] keys = RowConstraints.getKeys(getIdList(shortestList));
+        Map<Integer, ChunkRows> rowsByChunk = locator.locateKeys(
+                release, shortestList.hasOwnIds() ? shortestList.getTable() : stage.getSliceTable(), keys);
         RoaringBitmap chunks = new RoaringBitmap();
         rowsByChunk.keySet().forEach(chunks::add);
         if (constraints.size() > 1) {
             chunks.and(pruners.get(manifest).findChunks(stage.getSliceTable(), constraints));
         }
-        return estimateCost(manifest, stage, chunks, rowsByChunk, shortestList.keys().length);
+        return estimateCost(manifest, stage, chunks, rowsByChunk, keys.length);
+    }
+
+    private static IdList getIdList(ScanConstraint constraint) {
+        return constraint.hasOwnIds() ? constraint.getOwnIds() : constraint.getIds();
     }
 
     private static double estimateParentRows(ReleaseManifest manifest, Stage stage, RoaringBitmap chunks) {
@@ -123,7 +128,7 @@ final class ChunkSelector {
                         * (routing.hasCircle()
                                 ? Math.PI * Math.pow(routing.getCircle().getRadius(), 2)
                                 : SKY_SQUARE_DEGREES / Math.max(1, tableRowCount));
-            case IDS, RANGE, SAMPLE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
+            case IDS, OWN_IDS, RANGE, SAMPLE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
         };
     }
 
@@ -131,7 +136,7 @@ final class ChunkSelector {
     private static boolean isLookup(Stage stage, RoaringBitmap chunks, double parentRowCount) {
         return stage.getConstraintsList().stream().anyMatch(constraint -> {
             long targetCount = switch (constraint.getKindCase()) {
-                case IDS -> constraint.getIds().getValuesCount();
+                case IDS, OWN_IDS -> getIdList(constraint).getValuesCount();
                 case REGIONS -> constraint.getRegions().getRegionsCount();
                 case ROUTED -> constraint.getRouted().getEstimatedRowCount();
                 case RANGE, SAMPLE, KIND_NOT_SET -> 0;

@@ -19,6 +19,7 @@ import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.TablePlan;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.unit.GeneratedIds;
 import org.skyshard.ingest.unit.InputSplits;
 import org.skyshard.storage.release.TableEntries;
 
@@ -63,10 +64,14 @@ final class InputPlan {
                     .setRowBytes(rowBytes)
                     .setFirstUnit(units.size());
             if (kind != TableKind.REPLICATED) {
-                units.addAll(
-                        groupSplits(inputs.get(table).getSplits(), split -> split.getRowCount() * rowBytes, unitBytes));
+                units.addAll(groupSplits(
+                        GeneratedIds.numberRows(
+                                inputs.get(table).getSplits(),
+                                manifest.tables().get(table).findGeneratedIdColumn()),
+                        split -> split.getRowCount() * rowBytes,
+                        unitBytes));
             }
-            if (kind == TableKind.PARTITIONED) {
+            if (schemas.get(table).hasIdIndex()) {
                 plan.setIndexShardCount(
                         LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings));
             }

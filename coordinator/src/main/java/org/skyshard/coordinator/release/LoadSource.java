@@ -38,9 +38,9 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
     /** Runs the phases before WRITE_CHUNKS. Equal settings give an equal chunk map. */
     WritePlan prepareRows(PhaseRunner runner, LoadSettings settings);
 
-    /** Returns the number of ID index shards for a table, so that each is small and a large table's are spread out. */
+    /** Returns the number of ID index shards for a table, so that a large table's are spread out. Each is small up to 50 billion rows; beyond that, shards grow instead of the placement. */
     static int getIndexShardCount(long rowCount, LoadSettings settings) {
         long spreadCount = Math.min(2L * settings.getWorkersCount(), Math.ceilDiv(rowCount, 20_000));
-        return Math.toIntExact(Math.max(1, Math.max(spreadCount, Math.ceilDiv(rowCount, 500_000))));
+        return Math.toIntExact(Math.max(1, Math.max(spreadCount, Math.min(100_000, Math.ceilDiv(rowCount, 500_000)))));
     }
 }

@@ -90,7 +90,7 @@ final class StoredLoads {
         return ROOT + "/" + load.getRelease();
     }
 
-    private static Entry parseEntry(VersionedValue value) {
+    static Entry parseEntry(VersionedValue value) {
         try {
             StoredLoad load = StoredLoad.parseFrom(value.data());
             if (load.getFormatVersion() != FORMAT_VERSION) {

@@ -46,7 +46,10 @@ public record PublishedSchema(String name, String description, List<Table> table
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             ColumnSchema column = table.columns().get(index);
-            boolean hasRole = index == table.idColumn() || index == table.raColumn() || index == table.decColumn();
+            boolean hasRole = index == table.idColumn()
+                    || index == table.ownIdColumn()
+                    || index == table.raColumn()
+                    || index == table.decColumn();
             columns.add(new Column(
                     formatColumnName(table, index), column, hasRole && table.kind() != TableKind.REPLICATED, false));
         }

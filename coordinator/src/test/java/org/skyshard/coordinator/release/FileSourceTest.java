@@ -33,7 +33,9 @@ class FileSourceTest {
                         null,
                         null,
                         null,
-                        List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null)))));
+                        List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null)),
+                        null,
+                        false)));
         Hasher hasher = Hashing.sha256().newHasher();
         new FileSource(
                         manifest,

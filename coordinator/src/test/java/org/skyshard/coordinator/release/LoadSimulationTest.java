@@ -150,7 +150,9 @@ class LoadSimulationTest {
                 new ManifestValue("ra", ""),
                 new ManifestValue("dec", ""),
                 table == 0 ? null : new ManifestValue("object", ""),
-                List.of());
+                List.of(),
+                null,
+                false);
     }
 
     private UnitResult simulateUnit(UnitRequest unit) {

@@ -15,6 +15,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.plan.ChunkRouting;
+import org.skyshard.plan.IdList;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.RoutedInput;
@@ -47,7 +48,7 @@ public final class RowConstraints {
                 : new RowConstraint.Ids(routing.getTable(), keys.build().toArray());
     }
 
-    /** The constraint must not be a routed input. */
+    /** The constraint must not be a routed input or a list of own IDs. */
     public static RowConstraint convert(ScanConstraint constraint) {
         String table = constraint.getTable();
         return switch (constraint.getKindCase()) {
@@ -57,14 +58,7 @@ public final class RowConstraints {
                         constraint.getRegions().getRegionsList().stream()
                                 .map(RowConstraints::convertRegion)
                                 .toList());
-            case IDS ->
-                new RowConstraint.Ids(
-                        table,
-                        constraint.getIds().getValuesList().stream()
-                                .filter(id -> id.getValueCase() != Literal.ValueCase.VALUE_NOT_SET)
-                                .mapToLong(RowConstraints::getKey)
-                                .distinct()
-                                .toArray());
+            case IDS -> new RowConstraint.Ids(table, getKeys(constraint.getIds()));
             case RANGE ->
                 new RowConstraint.Range(
                         table,
@@ -78,10 +72,19 @@ public final class RowConstraints {
                                 constraint.getSample().getSeed(),
                                 constraint.getSample().getFraction(),
                                 constraint.getSample().getBlockRowCount()));
-            case ROUTED, KIND_NOT_SET ->
+            case ROUTED, OWN_IDS, KIND_NOT_SET ->
                 throw new IllegalArgumentException(
                         "the constraint on " + table + " has kind " + constraint.getKindCase());
         };
+    }
+
+    /** Returns the distinct index keys of the IDs that are not NULL. */
+    public static long[] getKeys(IdList ids) {
+        return ids.getValuesList().stream()
+                .filter(id -> id.getValueCase() != Literal.ValueCase.VALUE_NOT_SET)
+                .mapToLong(RowConstraints::getKey)
+                .distinct()
+                .toArray();
     }
 
     private static long getKey(Literal id) {

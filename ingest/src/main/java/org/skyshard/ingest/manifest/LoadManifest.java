@@ -9,7 +9,13 @@ import org.skyshard.ingest.reader.TableFile;
 
 /** A syntactically valid manifest whose file patterns have been expanded. */
 public record LoadManifest(String release, double overlapDegrees, List<Table> tables) {
-    /** {@code idColumn} is the ID of a partitioned table, or the parent ID of a child. */
+    /**
+     * A table of the manifest.
+     *
+     * @param idColumn the ID of a partitioned table, or the parent ID of a child
+     * @param ownIdColumn the ID of a child's own rows, which gets an index
+     * @param generatesIds true if the load adds {@code idColumn} to the files' columns
+     */
     public record Table(
             ManifestValue name,
             TableKind kind,
@@ -19,7 +25,31 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             @Nullable ManifestValue raColumn,
             @Nullable ManifestValue decColumn,
             @Nullable ManifestValue parent,
-            List<Column> columns) {}
+            List<Column> columns,
+            @Nullable ManifestValue ownIdColumn,
+            boolean generatesIds) {
+        public @Nullable ManifestValue findGeneratedIdColumn() {
+            return generatesIds ? idColumn : null;
+        }
+
+        /** This text identifies a stored load, so it omits the components that version 0.1.0 lacks unless they are set. */
+        @Override
+        public String toString() {
+            return "Table[name=%s, kind=%s, description=%s, files=%s, idColumn=%s, raColumn=%s, decColumn=%s, parent=%s, columns=%s%s%s]"
+                    .formatted(
+                            name,
+                            kind,
+                            description,
+                            files,
+                            idColumn,
+                            raColumn,
+                            decColumn,
+                            parent,
+                            columns,
+                            ownIdColumn == null ? "" : ", ownIdColumn=" + ownIdColumn,
+                            generatesIds ? ", generatesIds=true" : "");
+        }
+    }
 
     /** Null components keep what the files say. */
     public record Column(

@@ -37,6 +37,7 @@ public final class ManifestFormatter {
         entry.put("description", table.description());
         entry.put("files", new ArrayList<>(List.of(table.name() + "/*.parquet")));
         entry.put("parent", table.parent());
+        entry.put("id_column", getColumnName(table, table.ownIdColumn()));
         entry.put(
                 table.kind() == TableKind.CHILD ? "parent_id_column" : "id_column",
                 getColumnName(table, table.idColumn()));

@@ -34,6 +34,7 @@ public final class ManifestParser {
             "description",
             "files",
             "id_column",
+            "generated_id_column",
             "parent",
             "parent_id_column",
             "ra_column",
@@ -122,10 +123,10 @@ public final class ManifestParser {
     private LoadManifest.Table parseTable(YamlMapping table, Map<String, YamlMapping> tablesByName) {
         TableKind kind = parseKind(table);
         List<String> inapplicableKeys = kind == TableKind.CHILD
-                ? List.of("id_column")
+                ? List.of("generated_id_column")
                 : kind == TableKind.PARTITIONED
                         ? List.of("parent", "parent_id_column")
-                        : List.of("id_column", "parent", "parent_id_column");
+                        : List.of("id_column", "generated_id_column", "parent", "parent_id_column");
         for (String key : inapplicableKeys) {
             ManifestValue value = table.findScalar(key);
             if (value != null) {
@@ -134,7 +135,7 @@ public final class ManifestParser {
             }
         }
         ManifestValue idColumn = switch (kind) {
-            case PARTITIONED -> table.getScalar("id_column");
+            case PARTITIONED -> parseIdColumn(table);
             case CHILD -> table.getScalar("parent_id_column");
             case REPLICATED, ATTACHED -> null;
         };
@@ -150,7 +151,18 @@ public final class ManifestParser {
                 hasPosition ? table.getScalar("ra_column") : null,
                 hasPosition ? table.getScalar("dec_column") : null,
                 kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName) : null,
-                table.findItems("columns").stream().map(this::parseColumn).toList());
+                table.findItems("columns").stream().map(this::parseColumn).toList(),
+                kind == TableKind.CHILD ? table.findScalar("id_column") : null,
+                table.findScalar("generated_id_column") != null);
+    }
+
+    private static ManifestValue parseIdColumn(YamlMapping table) {
+        ManifestValue generated = table.findScalar("generated_id_column");
+        if ((generated == null) == (table.findScalar("id_column") == null)) {
+            throw table.createError(
+                    "a partitioned table needs either the key 'id_column' or, if its files have no ID, 'generated_id_column'");
+        }
+        return generated == null ? table.getScalar("id_column") : generated;
     }
 
     private List<TableFile> findFiles(YamlMapping table) {
@@ -167,6 +179,10 @@ public final class ManifestParser {
         YamlMapping parent = tablesByName.get(name.text());
         if (parent == null || parseKind(parent) != TableKind.PARTITIONED) {
             throw name.createError("the parent '" + name.text() + "' is not a partitioned table of this manifest");
+        }
+        if (parent.findScalar("generated_id_column") != null) {
+            throw name.createError(
+                    "the parent '" + name.text() + "' has generated_id_column, so no file can refer to its IDs");
         }
         return new ManifestValue(parent.getScalar("name").text(), name.location());
     }

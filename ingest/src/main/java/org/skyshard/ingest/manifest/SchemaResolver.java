@@ -38,7 +38,7 @@ public final class SchemaResolver {
     private SchemaResolver(LoadManifest.Table table, List<FileLayout> layouts) {
         this.table = table;
         columns = new ArrayList<>(layouts.getFirst().columns());
-        names = ColumnNames.getNames(columns);
+        names = new ArrayList<>(ColumnNames.getNames(columns));
         untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
         table.columns().forEach(this::applyOverride);
         // A million files may share one layout object.
@@ -49,6 +49,18 @@ public final class SchemaResolver {
             }
         }
         layouts.forEach(this::checkTypeErrors);
+        if (table.generatesIds()) {
+            addGeneratedId(requireNonNull(table.idColumn()));
+        }
+    }
+
+    private void addGeneratedId(ManifestValue name) {
+        if (name.text().isEmpty() || ColumnNames.find(names, name.text()) >= 0) {
+            throw name.createError("generated_id_column must be a name that the files lack, but is '" + name.text()
+                    + "'; id_column names an existing column");
+        }
+        columns.add(new ColumnSchema(name.text(), DataType.BIGINT, "", "", "Row number in the input files"));
+        names.add(name.text());
     }
 
     /** A declared type or a coordinate is converted value by value, which reports a malformed value itself. */
@@ -135,9 +147,9 @@ public final class SchemaResolver {
 
     /** Gives this table's ID and its children's parent IDs comparable types: all integers, or all VARCHAR. */
     private void resolveIdTypes(List<SchemaResolver> children) {
-        DataType parentType = resolveIdType(DataType.BIGINT);
+        DataType parentType = resolveIdType(requireNonNull(table.idColumn()), DataType.BIGINT);
         for (SchemaResolver child : children) {
-            DataType childType = child.resolveIdType(parentType);
+            DataType childType = child.resolveIdType(requireNonNull(child.table.idColumn()), parentType);
             if ((childType == DataType.VARCHAR) != (parentType == DataType.VARCHAR)) {
                 int column = child.findColumn(child.table.idColumn());
                 if (child.overriddenColumns.contains(column)) {
@@ -151,8 +163,8 @@ public final class SchemaResolver {
     }
 
     /** An ID that the files hold as another type, such as an unsigned or floating-point number, is converted. */
-    private DataType resolveIdType(DataType defaultType) {
-        int column = findColumn(table.idColumn());
+    private DataType resolveIdType(ManifestValue name, DataType defaultType) {
+        int column = findColumn(name);
         DataType type = columns.get(column).type();
         if (!overriddenColumns.contains(column)
                 && (untypedColumns.contains(column) || !ID_TYPES.contains(type) && ColumnTypes.isNumeric(type))) {
@@ -160,9 +172,8 @@ public final class SchemaResolver {
             return defaultType;
         }
         if (!ID_TYPES.contains(type)) {
-            throw requireNonNull(table.idColumn())
-                    .createError("the ID column '" + names.get(column) + "' is " + type
-                            + ", but must be an integer or VARCHAR");
+            throw name.createError(
+                    "the ID column '" + names.get(column) + "' is " + type + ", but must be an integer or VARCHAR");
         }
         return type;
     }
@@ -187,7 +198,25 @@ public final class SchemaResolver {
         return column;
     }
 
+    private int resolveOwnId() {
+        ManifestValue name = table.ownIdColumn();
+        if (name == null) {
+            return TableSchema.NO_COLUMN;
+        }
+        int column = findColumn(name);
+        if (column == findColumn(table.idColumn())
+                || column == findColumn(table.raColumn())
+                || column == findColumn(table.decColumn())) {
+            throw name.createError(
+                    "id_column '" + name.text() + "' must differ from parent_id_column, ra_column and dec_column");
+        }
+        var _ = resolveIdType(name, DataType.BIGINT);
+        applyDefaults(column, "", "meta.id;meta.main");
+        return column;
+    }
+
     private TableSchema createSchema() {
+        int ownIdColumn = resolveOwnId();
         int idColumn = findColumn(table.idColumn());
         int raColumn = resolveCoordinate(table.raColumn());
         int decColumn = resolveCoordinate(table.decColumn());
@@ -209,7 +238,8 @@ public final class SchemaResolver {
                 decColumn,
                 getParent(),
                 0,
-                List.of());
+                List.of(),
+                ownIdColumn);
     }
 
     /** Clients find a table's ID and position by their UCDs. */

@@ -1,10 +1,10 @@
 package org.skyshard.ingest.unit;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
@@ -16,6 +16,7 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.RowLocation;
@@ -31,9 +32,18 @@ final class ChunkAssembler {
     private final IdTable parents = new IdTable();
 
     private final IdTable unknownParents = new IdTable();
-    private final LongArrayList indexKeys = new LongArrayList();
+    private final UnitFileWriter output;
+    private final IndexEntryWriter index;
 
-    ChunkAssembler(LoadPhase phase, int chunk, int table, ChunkWriter writer, ExecutionContext context) {
+    ChunkAssembler(
+            LoadPhase phase,
+            int chunk,
+            int table,
+            ChunkWriter writer,
+            UnitFileWriter output,
+            ExecutionContext context) {
+        this.output = output;
+        this.index = new IndexEntryWriter(output, table, chunk);
         this.phase = phase;
         this.chunk = chunk;
         this.table = table;
@@ -41,14 +51,17 @@ final class ChunkAssembler {
         this.context = context;
     }
 
-    /** Returns the ID index entries: the key, the chunk and the row. */
-    Batch writeTables() {
+    /** Also writes the tables' ID index entries to the unit's output. */
+    void writeTables() {
         TableSchema schema = phase.getTable(table);
         try (StableSorter sorter = sortByPosition(chunk)) {
             writer.writeTable(
                     schema.name(),
-                    sorter.finish(rows ->
-                            addIds(parents, rows.getColumn(schema.idColumn()), IntStream.range(0, rows.rowCount()))));
+                    sorter.finish(rows -> addIds(
+                            parents,
+                            rows.getColumn(schema.idColumn()),
+                            IntStream.range(0, rows.rowCount()),
+                            parentRow -> parentRow)));
         }
         try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
@@ -56,7 +69,7 @@ final class ChunkAssembler {
         for (int child : phase.findChildren(table)) {
             writeChildren(child);
         }
-        return createIndexEntries();
+        index.flushEntries();
     }
 
     private StableSorter sortByPosition(int partition) {
@@ -73,6 +86,7 @@ final class ChunkAssembler {
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
         int[] offsets = new int[parents.getSize() + 1];
+        IndexEntryWriter ownIndex = new IndexEntryWriter(output, child, chunk);
         try (ChildSorter children = new ChildSorter(schema, context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
@@ -87,6 +101,9 @@ final class ChunkAssembler {
                     } else {
                         offsets[parentRows[row] + 1]++;
                     }
+                }
+                if (schema.hasIdIndex()) {
+                    addOwnIds(ownIndex, rows.getColumn(schema.ownIdColumn()), parentRows);
                 }
                 if (!hasOrphans) {
                     children.add(unit, rows, new IntColumn(parentRows, null));
@@ -108,8 +125,13 @@ final class ChunkAssembler {
                         .toArray();
                 Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
                 orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
-                addIds(unknownParents, ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
+                addIds(
+                        unknownParents,
+                        ids,
+                        Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)),
+                        _ -> RowLocation.ORPHANS);
             });
+            ownIndex.flushEntries();
             for (int parent = 0; parent < parents.getSize(); parent++) {
                 offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
             }
@@ -118,30 +140,24 @@ final class ChunkAssembler {
         }
     }
 
-    private void addIds(IdTable target, ColumnVector ids, IntStream rows) {
+    /** {@code toParentRow} maps the number of a new ID in {@code target} to the row of its index entry. */
+    private void addIds(IdTable target, ColumnVector ids, IntStream rows, IntUnaryOperator toParentRow) {
         rows.forEach(row -> {
             int size = target.getSize();
             if (target.add(ids, row) == size) {
-                indexKeys.add(IdKeys.getKey(ids, row));
+                index.addEntry(IdKeys.getKey(ids, row), toParentRow.applyAsInt(size));
             }
         });
     }
 
-    private Batch createIndexEntries() {
-        int entryCount = indexKeys.size();
-        int[] chunks = new int[entryCount];
-        int[] rows = new int[entryCount];
-
-        for (int entry = 0; entry < entryCount; entry++) {
-            chunks[entry] = chunk;
-            rows[entry] = entry < parents.getSize() ? entry : RowLocation.ORPHANS;
+    private static void addOwnIds(IndexEntryWriter ownIndex, ColumnVector ids, int[] parentRows) {
+        for (int row = 0; row < parentRows.length; row++) {
+            if (!ids.isNull(row)) {
+                ownIndex.addEntry(
+                        IdKeys.getKey(ids, row),
+                        parentRows[row] == IdTable.ABSENT ? RowLocation.ORPHANS : parentRows[row]);
+            }
         }
-        return new Batch(
-                entryCount,
-                List.of(
-                        new LongColumn(indexKeys.elements(), null),
-                        new IntColumn(chunks, null),
-                        new IntColumn(rows, null)));
     }
 
     private static BatchSource concatenate(BatchSource first, BatchSource second) {

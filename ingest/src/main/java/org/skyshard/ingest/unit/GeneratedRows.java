@@ -1,12 +1,18 @@
 package org.skyshard.ingest.unit;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.ingest.generator.CatalogGenerator;
 import org.skyshard.ingest.generator.HollisSchema;
-import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.ChunkWriter;
@@ -23,9 +29,26 @@ record GeneratedRows(CatalogGenerator generator, LoadPhase phase) implements Row
     }
 
     @Override
-    public Map<String, BigInteger> readIndexShard(int table, int shard, IndexSink sink) {
-        return generator.generateIndexShard(
-                phase.getChunks(), shard, phase.getContext().getTables(table).getIndexShardCount(), sink);
+    public Map<String, BigInteger> readIndexShard(int table, int shard, Consumer<BatchSource> reader) {
+        LongArrayList keys = new LongArrayList();
+        IntArrayList chunks = new IntArrayList();
+        IntArrayList rows = new IntArrayList();
+        Map<String, BigInteger> totals = generator.generateIndexShard(
+                phase.getChunks(),
+                shard,
+                phase.getContext().getTables(table).getIndexShardCount(),
+                (key, chunk, row) -> {
+                    keys.add(key);
+                    chunks.add(chunk);
+                    rows.add(row);
+                });
+        reader.accept(BatchSource.of(List.of(new Batch(
+                keys.size(),
+                List.of(
+                        new LongColumn(keys.elements(), null),
+                        new IntColumn(chunks.elements(), null),
+                        new IntColumn(rows.elements(), null))))));
+        return totals;
     }
 
     @Override

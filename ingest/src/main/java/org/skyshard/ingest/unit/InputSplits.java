@@ -77,8 +77,19 @@ public final class InputSplits {
 
     /** See {@link TableFiles#read}. */
     public static void readSplit(InputSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        List<ColumnSchema> storedColumns = new ArrayList<>(columns);
+        int idIndex = split.getGeneratedIdColumn().isEmpty()
+                ? -1
+                : ColumnNames.getNames(columns).indexOf(split.getGeneratedIdColumn());
+        if (idIndex >= 0) {
+            storedColumns.remove(idIndex);
+        }
         HivePartitions.readSplit(
-                getFile(split), toFileSplit(split), columns, split.getPartitionColumnsList(), consumer);
+                getFile(split),
+                toFileSplit(split),
+                storedColumns,
+                split.getPartitionColumnsList(),
+                idIndex < 0 ? consumer : GeneratedIds.insertIds(split, idIndex, consumer));
     }
 
     /** Returns a message that holds only the columns. */

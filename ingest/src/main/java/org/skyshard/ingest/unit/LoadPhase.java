@@ -66,6 +66,12 @@ public final class LoadPhase {
                 .toArray();
     }
 
+    int[] findIndexedTables() {
+        return IntStream.range(0, tables.size())
+                .filter(table -> context.getTables(table).getIndexShardCount() > 0)
+                .toArray();
+    }
+
     /** Returns the unit of CHECK_IDS and ASSIGN_CHUNKS for the first ID partition of a partitioned table. */
     int getFirstIdUnit(String table) {
         return context.getIdPartitionCount()

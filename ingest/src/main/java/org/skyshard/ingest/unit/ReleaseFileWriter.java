@@ -1,10 +1,7 @@
 package org.skyshard.ingest.unit;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.partition.ChunkMap;
-import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
@@ -51,27 +48,15 @@ final class ReleaseFileWriter {
 
     UnitResult writeIndexShard() {
         int shard = request.getPartition();
-        LongArrayList keys = new LongArrayList();
-        IntArrayList chunks = new IntArrayList();
-        IntArrayList rows = new IntArrayList();
-        IndexSink sink = (key, chunk, row) -> {
-            keys.add(key);
-            chunks.add(chunk);
-            rows.add(row);
-        };
+        String table = phase.getTable(request.getTable()).name();
         UnitResult.Builder result = UnitResult.newBuilder();
-        source.readIndexShard(request.getTable(), shard, sink)
-                .forEach((sql, total) -> result.putTotals(sql, total.toString()));
-        return result.setFile(ReleaseFiles.writeIndexShard(
-                        resources.getDirectory(),
-                        directory,
-                        phase.getTable(request.getTable()).name(),
+        source.readIndexShard(
+                        request.getTable(),
                         shard,
-                        keys.elements(),
-                        chunks.elements(),
-                        rows.elements(),
-                        keys.size()))
-                .build();
+                        entries -> result.setFile(ReleaseFiles.writeIndexShard(
+                                resources.getDirectory(), directory, table, shard, entries)))
+                .forEach((sql, total) -> result.putTotals(sql, total.toString()));
+        return result.build();
     }
 
     UnitResult writeReplicatedTable() {

@@ -2,9 +2,9 @@ package org.skyshard.ingest.unit;
 
 import java.math.BigInteger;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.ChunkWriter;
@@ -14,8 +14,8 @@ interface RowSource {
     /** Passes all tables of the chunk to the writer, and whatever {@link #readIndexShard} needs to {@code output}. */
     void writeChunk(int chunk, ChunkWriter writer, UnitFileWriter output);
 
-    /** Passes a shard's entries to the sink in key order, and returns its share of each known total. */
-    Map<String, BigInteger> readIndexShard(int table, int shard, IndexSink sink);
+    /** Passes a shard's entries (key, chunk and row) to {@code reader} in key order, and returns its share of each known total. */
+    Map<String, BigInteger> readIndexShard(int table, int shard, Consumer<BatchSource> reader);
 
     /** Returns the result of {@code reader} for the rows of a replicated table. */
     <T> T readReplicatedTable(UnitRequest unit, Function<BatchSource, T> reader);

@@ -5,18 +5,16 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.spill.SpillFile;
-import org.skyshard.ingest.partition.IndexSink;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
@@ -34,14 +32,14 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
     @Override
     public void writeChunk(int chunk, ChunkWriter writer, UnitFileWriter output) {
         for (int table : phase.findPartitionedTables()) {
-            output.writeRows(table, new ChunkAssembler(phase, chunk, table, writer, context).writeTables());
+            new ChunkAssembler(phase, chunk, table, writer, output, context).writeTables();
         }
     }
 
     /** GROUP_INDEX: shuffles the index entries of a range of chunks by shard, so that no shard reads from every chunk. */
     UnitResult groupIndexEntries(UnitRequest unit, UnitFileWriter output) throws IOException {
         try (RowPartitioner partitioner = phase.createPartitioner(INDEX_TYPES, 0, output, context)) {
-            for (int table : phase.findPartitionedTables()) {
+            for (int table : phase.findIndexedTables()) {
                 int firstShard = phase.countShardsBefore(table);
                 int shardCount = phase.getContext().getTables(table).getIndexShardCount();
                 phase.getInput()
@@ -60,7 +58,7 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
     }
 
     @Override
-    public Map<String, BigInteger> readIndexShard(int table, int shard, IndexSink sink) {
+    public Map<String, BigInteger> readIndexShard(int table, int shard, Consumer<BatchSource> reader) {
         List<SortKey> sortKeys = IntStream.range(0, INDEX_TYPES.size())
                 .mapToObj(column -> SortKey.newBuilder().setColumn(column).build())
                 .toList();
@@ -72,15 +70,7 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
                             Integer.MAX_VALUE,
                             phase.countShardsBefore(table) + shard,
                             (_, entries) -> sorter.add(new PlainRowBatch(entries)));
-            BatchSource sorted = sorter.finish();
-            for (Batch entries; (entries = sorted.readBatch()) != null; ) {
-                long[] keys = ((LongColumn) entries.getColumn(0)).values();
-                int[] chunks = ((IntColumn) entries.getColumn(1)).values();
-                int[] rows = ((IntColumn) entries.getColumn(2)).values();
-                for (int entry = 0; entry < entries.rowCount(); entry++) {
-                    sink.addEntry(keys[entry], chunks[entry], rows[entry]);
-                }
-            }
+            reader.accept(sorter.finish());
         }
         return Map.of();
     }

@@ -71,7 +71,7 @@ final class ConstraintExtractor {
         }
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = chunked.findSource(key.left());
-            if (source != null && chunked.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
+            if (source != null && hasIndex(key.left()) && !inputs.matchesNulls(key)) {
                 KnownRows.find(join.right(), List.of(key.right()), maximumRows)
                         .ifPresent(rows -> constraints.add(createIds(
                                 source, rows.stream().map(List::getFirst).toList())));
@@ -150,7 +150,7 @@ final class ConstraintExtractor {
             }
         } else if (call.function() == Function.OR) {
             addUnions(call.arguments(), constraints);
-        } else if (isEqualityWithConstants(call) && chunked.isIndexedId(call.getArgument(0))) {
+        } else if (isEqualityWithConstants(call) && hasIndex(call.getArgument(0))) {
             constraints.add(createIds(
                     Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
                     call.arguments().stream().skip(1).map(Constant.class::cast).toList()));
@@ -174,7 +174,7 @@ final class ConstraintExtractor {
     private void addUnions(List<Scalar> disjuncts, List<ScanConstraint> constraints) {
         List<ScanConstraint.Builder> unions = new ArrayList<>();
         extract(disjuncts.getFirst()).stream()
-                .filter(constraint -> constraint.hasIds() || constraint.hasRegions())
+                .filter(constraint -> constraint.hasIds() || constraint.hasOwnIds() || constraint.hasRegions())
                 .forEach(constraint -> unions.add(constraint.toBuilder()));
         for (int index = 1; index < disjuncts.size() && !unions.isEmpty(); index++) {
             List<ScanConstraint> alternatives = extract(disjuncts.get(index));
@@ -183,14 +183,7 @@ final class ConstraintExtractor {
                         .filter(other ->
                                 other.getTable().equals(union.getTable()) && other.getKindCase() == union.getKindCase())
                         .findFirst();
-                match.ifPresent(other -> {
-                    if (other.hasIds()) {
-                        union.getIdsBuilder().addAllValues(other.getIds().getValuesList());
-                    } else {
-                        union.getRegionsBuilder()
-                                .addAllRegions(other.getRegions().getRegionsList());
-                    }
-                });
+                match.ifPresent(union::mergeFrom);
                 return match.isEmpty();
             });
         }
@@ -247,6 +240,10 @@ final class ConstraintExtractor {
         return Region.newBuilder().setRange(region).build();
     }
 
+    private boolean hasIndex(Scalar value) {
+        return chunked.isIndexedId(value) || chunked.isIndexedOwnId(value);
+    }
+
     private static boolean isEqualityWithConstants(Call call) {
         return (call.function() == Function.EQUAL || call.function() == Function.IN)
                 && call.getArgument(1) instanceof Constant;
@@ -280,7 +277,10 @@ final class ConstraintExtractor {
                 .filter(id -> !id.isNull())
                 .distinct()
                 .forEach(id -> list.addValues(ExpressionCodec.encodeLiteral(id)));
-        return createConstraint(source).setIds(list).build();
+        return (source.isOwnId()
+                        ? createConstraint(source).setOwnIds(list)
+                        : createConstraint(source).setIds(list))
+                .build();
     }
 
     private static ScanConstraint.Builder createConstraint(Distribution.StoredColumn source) {

@@ -91,6 +91,16 @@ sealed interface Distribution {
             return isParentId(value) && value.type() != ValueType.DECIMAL;
         }
 
+        /** Returns true if the value is the own ID of a child row of the slice, in a type that its index accepts. */
+        boolean isIndexedOwnId(Scalar value) {
+            StoredColumn source = findSource(value);
+            return source != null
+                    && source.isOwnId()
+                    && (value instanceof Column
+                            || value.type() == ValueType.BIGINT
+                            || value.type() == ValueType.INTEGER);
+        }
+
         /** Returns the ra column if the position is the stored position of one row of a table. */
         @Nullable
         StoredColumn findPosition(DistanceCondition.Position position) {
@@ -117,6 +127,10 @@ sealed interface Distribution {
     record StoredColumn(Object scan, TableSchema table, int index, boolean inSlice, double displacementDegrees) {
         boolean isParentId() {
             return inSlice && index == table.idColumn();
+        }
+
+        boolean isOwnId() {
+            return inSlice && index == table.ownIdColumn();
         }
 
         boolean isRa() {

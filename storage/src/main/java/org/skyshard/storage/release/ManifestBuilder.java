@@ -86,7 +86,7 @@ public final class ManifestBuilder {
             TableEntry table = accumulators.get(index).buildEntry(chunks.size());
             TableKind kind = tables.get(index).kind();
             checkState(
-                    kind != TableKind.PARTITIONED || table.getIndexShardsCount() > 0,
+                    !tables.get(index).hasIdIndex() || table.getIndexShardsCount() > 0,
                     "table %s has no ID index",
                     table.getName());
             checkState(

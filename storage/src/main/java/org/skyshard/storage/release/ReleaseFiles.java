@@ -64,7 +64,7 @@ public final class ReleaseFiles {
     }
 
     /**
-     * Writes one shard of a partitioned table's ID index. A shard of a few million entries keeps its page directory small.
+     * Writes one shard of a table's ID index. A shard of a few million entries keeps its page directory small.
      *
      * @param keys ascending, and all in this shard ({@link IdKeys#getShard})
      * @param rows the parent row in the chunk, or {@link RowLocation#ORPHANS}
@@ -76,12 +76,17 @@ public final class ReleaseFiles {
         }
         Batch entries = new Batch(
                 count, List.of(new LongColumn(keys, null), new IntColumn(chunkIds, null), new IntColumn(rows, null)));
+        return writeIndexShard(root, directory, table, shard, BatchSource.of(List.of(entries)));
+    }
+
+    /** {@code entries} has the columns key, chunk ID and row, in ascending order of the key. */
+    public static FileEntry writeIndexShard(Path root, String directory, String table, int shard, BatchSource entries) {
         return writeFile(
                 root.resolve(directory),
                 table + "/index/" + shard + ".parquet",
                 IdIndex.COLUMNS,
                 INDEX_LAYOUT,
-                BatchSource.of(List.of(entries)),
+                entries,
                 NO_OFFSETS);
     }
 

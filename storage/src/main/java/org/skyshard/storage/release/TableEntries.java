@@ -34,6 +34,9 @@ public final class TableEntries {
                     .setUcd(column.ucd())
                     .setDescription(column.description()));
         }
+        if (table.ownIdColumn() != TableSchema.NO_COLUMN) {
+            entry.setOwnIdColumn(table.ownIdColumn());
+        }
         return entry.build();
     }
 
@@ -66,6 +69,7 @@ public final class TableEntries {
                 table.getDecColumn(),
                 table.getParent(),
                 table.getRowCount(),
-                statistics);
+                statistics,
+                table.hasOwnIdColumn() ? table.getOwnIdColumn() : TableSchema.NO_COLUMN);
     }
 }

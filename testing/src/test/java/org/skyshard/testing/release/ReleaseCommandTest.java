@@ -75,7 +75,7 @@ class ReleaseCommandTest {
         }
     }
 
-    private static String runRelease(TapClient client, String... arguments) throws IOException {
+    static String runRelease(TapClient client, String... arguments) throws IOException {
         return ProcessCluster.runCommand(Stream.concat(
                                 Stream.concat(Stream.of("release"), Stream.of(arguments)),
                                 Stream.of("--url", client.getBaseUrl()))
