@@ -117,9 +117,14 @@ public final class ReleaseSchedule {
                 Collections.addAll(pending, node.inputs);
             }
         }
+        clearReferences();
+        scheduleNodes();
+    }
+
+    /** Call it before another schedule is created for the same graphs. */
+    public void clearReferences() {
         liveNodes.forEach(node -> node.referenceCount = 0);
         liveNodes.clear();
-        scheduleNodes();
     }
 
     /** A root counts twice, so that it is never taken for a private argument. */

@@ -2,6 +2,7 @@ package org.skyshard.executor.scan;
 
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,12 +36,14 @@ final class ScanPass {
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
 
+    private final int maximumBatchRowCount;
     private int batchRowCount;
 
     private final BufferPool pool;
     private final TableScan parent;
     private final Map<String, TableScan> tables = new LinkedHashMap<>();
     private final List<PipelineAddress> otherPipelines = new ArrayList<>();
+    private BitSet activeIndexes = new BitSet();
     private @Nullable ReleaseSchedule schedule;
 
     /** The pipelines over one table, with the graph that they share. */
@@ -49,7 +52,11 @@ final class ScanPass {
         final ExpressionGraph graph;
         final @Nullable ParentMapping parentMapping;
         final int idColumn;
+        final List<Consumer> compiledConsumers = new ArrayList<>();
+
+        /** Those of active instances, in the order of execution. */
         final List<Consumer> consumers = new ArrayList<>();
+
         int firstViewIndex;
 
         TableScan(String name, ExpressionGraph graph, @Nullable ParentMapping parentMapping, int idColumn) {
@@ -65,12 +72,18 @@ final class ScanPass {
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {}
 
     ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
+        maximumBatchRowCount = batchRowCount;
         this.batchRowCount = batchRowCount;
         this.pool = pool;
         parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
         tables.put(sliceTable, parent);
     }
 
+    String getSliceTable() {
+        return parent.name;
+    }
+
+    /** The pipeline runs only after {@link #activatePipelines}. */
     void addPipeline(CompiledInstance instance, int instanceIndex, int pipelineIndex) {
         Pipeline pipeline = instance.getPipelines().get(pipelineIndex);
         PipelineAddress address = new PipelineAddress(instanceIndex, pipelineIndex);
@@ -86,24 +99,34 @@ final class ScanPass {
                         new ParentMapping(parent.graph),
                         instance.getFragment().getContext().getIdColumn(name)));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
-        table.consumers.add(new Consumer(
+        table.compiledConsumers.add(new Consumer(
                 address,
                 new AdaptiveView(view, pipeline.head().prefersCompactBatches()),
                 pipeline.source().getScan().getColumnsList()));
     }
 
-    /** Call it once, after the last pipeline is added. */
-    void scheduleReleases() {
+    /** Selects the pipelines that {@link #execute} runs, by their instance indexes. */
+    void activatePipelines(BitSet instanceIndexes) {
+        activeIndexes = instanceIndexes;
+        if (schedule != null) {
+            schedule.clearReferences();
+        }
         List<RowView> views = new ArrayList<>();
         for (TableScan table : tables.values()) {
             table.firstViewIndex = views.size();
-            table.consumers.sort(COLUMN_ORDER);
+            table.compiledConsumers.sort(COLUMN_ORDER);
+            table.consumers.clear();
+            for (Consumer consumer : table.compiledConsumers) {
+                if (instanceIndexes.get(consumer.address().instanceIndex())) {
+                    table.consumers.add(consumer);
+                }
+            }
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
         }
         schedule = new ReleaseSchedule(views);
         int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
-        batchRowCount =
-                Math.min(batchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
+        batchRowCount = Math.min(
+                maximumBatchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
     }
 
     /** Leaves the arrays in the pool for the pass that replaces this one. */
@@ -113,7 +136,9 @@ final class ScanPass {
 
     void execute(SliceExecution execution) {
         for (PipelineAddress address : otherPipelines) {
-            execution.runStep(address, (instance, pipeline) -> instance.runPipeline(pipeline, 0));
+            if (activeIndexes.get(address.instanceIndex())) {
+                execution.runStep(address, (instance, pipeline) -> instance.runPipeline(pipeline, 0));
+            }
         }
         try {
             scanSlice(execution);
@@ -131,7 +156,7 @@ final class ScanPass {
     private void scanSlice(SliceExecution execution) {
         List<ChildCursor> children = new ArrayList<>();
         for (TableScan table : tables.values()) {
-            if (table.parentMapping != null) {
+            if (table.parentMapping != null && !table.consumers.isEmpty()) {
                 children.add(
                         new ChildCursor(table, table.parentMapping, execution.openTable(table.name, table.idColumn)));
             }

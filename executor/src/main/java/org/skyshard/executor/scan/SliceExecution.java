@@ -3,7 +3,9 @@ package org.skyshard.executor.scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
@@ -18,7 +20,8 @@ final class SliceExecution {
     final ChunkData chunk;
     final Slice slice;
 
-    private final List<CompiledInstance> instances;
+    private final List<@Nullable CompiledInstance> instancesByIndex;
+    private final List<CompiledInstance> instances = new ArrayList<>();
     private final Map<String, TableRowBatch> reusableTables;
     private final List<TableRowBatch> tables = new ArrayList<>(2);
     private long lastNanos = System.nanoTime();
@@ -29,12 +32,20 @@ final class SliceExecution {
 
     /** @param reusableTables the readers of earlier slices by table name, to which this slice's are added */
     SliceExecution(
-            ChunkData chunk, Slice slice, List<CompiledInstance> instances, Map<String, TableRowBatch> reusableTables) {
+            ChunkData chunk,
+            Slice slice,
+            List<@Nullable CompiledInstance> instancesByIndex,
+            Map<String, TableRowBatch> reusableTables) {
         this.reusableTables = reusableTables;
         this.chunk = chunk;
         this.slice = slice;
-        this.instances = instances;
-        instances.forEach(instance -> instance.beginSlice(chunk));
+        this.instancesByIndex = instancesByIndex;
+        for (CompiledInstance instance : instancesByIndex) {
+            if (instance != null) {
+                instances.add(instance);
+                instance.beginSlice(chunk);
+            }
+        }
     }
 
     TableRowBatch openTable(String table, int idColumn) {
@@ -49,7 +60,7 @@ final class SliceExecution {
 
     /** Runs a step of a pipeline unless its instance has failed. Only a failure to read the chunk is thrown. */
     void runStep(PipelineAddress address, BiConsumer<CompiledInstance, Pipeline> step) {
-        CompiledInstance instance = instances.get(address.instanceIndex());
+        CompiledInstance instance = Objects.requireNonNull(instancesByIndex.get(address.instanceIndex()));
         if (instance.getFailure() != null) {
             return;
         }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.scan;
 
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.executor.expression.Expressions.createCall;
@@ -194,11 +195,16 @@ class SharedScanTest {
         SharedScan scan = new SharedScanExecutor(random.nextInt(40, 700));
         List<FragmentInstance> instances = queries.stream().map(Query::instance).toList();
         int boundary = random.nextInt(Math.min(parentCount, 300) + 1);
-        scan.execute(chunk, new Slice(PARENT, 0, boundary, false), instances);
-        scan.execute(
-                chunk,
-                new Slice(PARENT, boundary, parentCount, true),
-                seed % 2 == 0 ? instances : instances.reversed());
+        List<Slice> slices =
+                List.of(new Slice(PARENT, 0, boundary, false), new Slice(PARENT, boundary, parentCount, true));
+        // Queries join the compiled passes, are skipped, and return beside other queries.
+        for (Slice slice : slices) {
+            int firstCount = seed % 5 == 0 ? instances.size() : random.nextInt(1, instances.size());
+            for (List<FragmentInstance> riders : Lists.partition(instances, firstCount)) {
+                scan.execute(chunk, slice, riders);
+            }
+            instances = instances.reversed();
+        }
 
         int verifiedCount = 0;
         for (Query query : queries) {

@@ -45,6 +45,7 @@ public final class RowTests implements Kernel {
                 row, (_, last) -> last == null || last.rowSets.size() == Byte.SIZE ? new RowTests() : last);
         int bit = 1 << tests.rowSets.size();
         tests.rowSets.add(rowSet);
+        tests.packedSets = null;
         Node bits =
                 graph.applyOperation(tests, new Operation(tests, DataType.INTEGER, Operation.SCALAR_NANOS / 2), row);
         return graph.applyOperation(rowSet, PredicateKernels.createIntegerRange(bit, bit, bit), bits);
