@@ -32,6 +32,8 @@ final class HttpListener implements AutoCloseable {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
+        // The cache of parsed header fields takes 100 kB for each connection.
+        http.setHeaderCacheSize(0);
         SslContextFactory.Server tls = null;
         if (configuration.tls() != null && options.configurationFile() != null) {
             Path baseDirectory = options.configurationFile().toAbsolutePath().resolveSibling("");

@@ -5,6 +5,14 @@ import java.util.Optional;
 
 /** Synchronous queries and the counters of their execution. */
 public interface QueryService {
+    /**
+     * Waits for the user's turn, and returns false if this coordinator is overloaded. Call it once for each request, before any
+     * other work for it.
+     */
+    default boolean admitQuery(String user) {
+        return true;
+    }
+
     /** Blocks until the result is complete. Interrupting the thread cancels the query. */
     QueryResult executeQuery(QueryRequest request);
 

@@ -23,6 +23,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
@@ -105,6 +106,10 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
     public void openResult(ForwardedRequest request, StreamObserver<ResultHeader> observer) {
         String handle = UUID.randomUUID().toString();
         runUntilCancelled((ServerCallStreamObserver<ResultHeader>) observer, () -> {
+            if (request.hasQuery()
+                    && !localQueries.admitQuery(request.getQuery().getUser())) {
+                throw new OverloadException();
+            }
             try (QueryResult result = request.hasQuery()
                     ? localQueries.executeQuery(decodeQuery(request.getQuery()))
                     : localJobResults.apply(request.getJobId())) {

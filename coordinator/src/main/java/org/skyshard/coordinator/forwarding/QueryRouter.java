@@ -50,6 +50,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
 
     @Override
+    public boolean admitQuery(String user) {
+        return localQueries.admitQuery(user);
+    }
+
+    @Override
     public QueryResult executeQuery(QueryRequest request) {
         return routeQuery(request, false);
     }

@@ -1,41 +1,58 @@
 package org.skyshard.coordinator.query;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
-import org.skyshard.common.ErrorCode;
+import java.util.function.BooleanSupplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
 
 /**
  * A coordinator's policy for new synchronous queries. Only a few at once may wait for a processor, fairly between
- * users, so that an overload queues here and not in front of the steps of running queries.
- * A burst may queue for long; a lasting overload
- * is refused after a short wait. Thread-safe.
+ * users, so that an overload queues here and not in front of the steps of running queries. A burst may fill a long queue.
+ * In a lasting overload the queue is short, and the excess is refused on arrival. Thread-safe.
  */
 final class QueryGate {
-    /** Each waiting query holds a connection and about 30 kB. */
+    /** Each waiting query holds a connection, 7 kB of heap and an input buffer of 8 kB. */
     private static final int MAXIMUM_WAITING_COUNT = 4000;
 
     private static final Duration BURST_DURATION = Duration.ofSeconds(10);
-    private static final int BURST_TO_OVERLOAD_TIMEOUT_RATIO = 10;
+    private static final int BURST_TO_OVERLOAD_QUEUE_RATIO = 10;
 
     private final AdmissionQueue slots;
+    private final BooleanSupplier hasProcessorBacklog;
     private final Runnable processorWait;
     private final int maximumWaitingCount;
     private final Duration burstDuration;
     private final LongAdder refusalCount;
-    private volatile long emptyNanos = System.nanoTime();
+    private volatile long burstEndNanos = System.nanoTime();
 
     QueryGate(int coreCount, LongAdder refusalCount) {
-        this(Math.max(4, coreCount), MAXIMUM_WAITING_COUNT, BURST_DURATION, Thread::yield, refusalCount);
+        this(
+                ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class),
+                Math.max(8, 2 * coreCount),
+                refusalCount);
+    }
+
+    private QueryGate(VirtualThreadSchedulerMXBean scheduler, int slotCount, LongAdder refusalCount) {
+        this(
+                slotCount,
+                MAXIMUM_WAITING_COUNT,
+                BURST_DURATION,
+                () -> scheduler.getQueuedVirtualThreadCount() > 0,
+                Thread::yield,
+                refusalCount);
     }
 
     QueryGate(
             int slotCount,
             int maximumWaitingCount,
             Duration burstDuration,
+            BooleanSupplier hasProcessorBacklog,
             Runnable processorWait,
             LongAdder refusalCount) {
+        this.hasProcessorBacklog = hasProcessorBacklog;
         this.processorWait = processorWait;
         this.slots = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
         this.maximumWaitingCount = maximumWaitingCount;
@@ -43,34 +60,38 @@ final class QueryGate {
         this.refusalCount = refusalCount;
     }
 
-    /** Returns in the user's turn, or throws a retryable error. */
-    void awaitTurn(String user) {
+    /** Returns true in the user's turn, or false if the query is refused. */
+    boolean awaitTurn(String user) {
         int waitingCount = slots.getWaitingCount();
+        long nanos = System.nanoTime();
         if (waitingCount == 0) {
-            emptyNanos = System.nanoTime();
-        }
-        // One user can fill at most half of the remaining queue.
-        if (waitingCount + slots.getWaitingCount(user) >= maximumWaitingCount) {
-            throw refuseQuery();
-        }
-        Duration timeout = System.nanoTime() - emptyNanos < burstDuration.toNanos()
-                ? burstDuration
-                : burstDuration.dividedBy(BURST_TO_OVERLOAD_TIMEOUT_RATIO);
-        try (AdmissionQueue.Ticket ticket = slots.enqueue(user)) {
-            if (!ticket.awaitAdmission(timeout)) {
-                throw refuseQuery();
+            burstEndNanos = nanos + burstDuration.toNanos();
+            if (!hasProcessorBacklog.getAsBoolean()) {
+                return true;
             }
-            processorWait.run();
+        }
+        int userWaitingCount = slots.getWaitingCount(user);
+        // A user with nothing queued keeps the long limit, since the burst of another may still be draining.
+        int limit = nanos - burstEndNanos < 0 || userWaitingCount == 0
+                ? maximumWaitingCount
+                : maximumWaitingCount / BURST_TO_OVERLOAD_QUEUE_RATIO;
+        // One user can fill at most half of the remaining queue.
+        if (waitingCount + userWaitingCount < limit && awaitSlot(user)) {
+            return true;
+        }
+        refusalCount.increment();
+        return false;
+    }
+
+    private boolean awaitSlot(String user) {
+        try (AdmissionQueue.Ticket ticket = slots.enqueue(user)) {
+            boolean admitted = ticket.awaitAdmission(burstDuration);
+            if (admitted) {
+                processorWait.run();
+            }
+            return admitted;
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
-    }
-
-    private SkyshardException refuseQuery() {
-        refusalCount.increment();
-        return new SkyshardException(
-                ErrorCode.RESOURCE_EXHAUSTED,
-                "this coordinator is overloaded: " + slots.getWaitingCount()
-                        + " synchronous queries are queued; send the query again later, or submit it as a job");
     }
 }

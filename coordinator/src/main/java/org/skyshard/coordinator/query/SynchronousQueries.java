@@ -58,10 +58,15 @@ public final class SynchronousQueries implements QueryService {
                 runtime.getConfiguration().coreCount(), runtime.getCounters().getCounter("refused_queries"));
     }
 
+    @Override
+    public boolean admitQuery(String user) {
+        return gate.awaitTurn(user);
+    }
+
     /** A pin lasts only as long as this coordinator's lease. A query whose release was deleted after that is planned again. */
     @Override
     public QueryResult executeQuery(QueryRequest request) {
-        gate.awaitTurn(request.user());
+
         while (true) {
             try {
                 return executeOnce(request);

@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
@@ -11,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.skyshard.common.SkyshardException;
 
 class QueryGateTest {
     private final LongAdder refusalCount = new LongAdder();
@@ -27,7 +25,7 @@ class QueryGateTest {
 
     @Test
     void refusesOnlyTheExcessOfTheFloodingUser() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 100);
         await().until(() -> refusalCount.sum() > 50);
         assertRefused(gate);
@@ -39,13 +37,20 @@ class QueryGateTest {
 
     @Test
     void refusesAQueryAtItsTimeoutAndRecovers() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofMillis(20), this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(4, 10, Duration.ofMillis(20), () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         assertRefused(gate);
         finishQueries();
-        gate.awaitTurn("flooder");
+        assertThat(gate.awaitTurn("flooder")).isTrue();
         assertThat(admittedCount.sum()).isEqualTo(4);
+    }
+
+    @Test
+    void admitsWithoutWaitingWhileProcessorsAreFree() {
+        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> false, this::waitForProcessor, refusalCount);
+        assertThat(gate.awaitTurn("user")).isTrue();
+        assertThat(admittedCount.sum()).isZero();
     }
 
     private void submitQueries(QueryGate gate, int count) {
@@ -60,9 +65,6 @@ class QueryGateTest {
     }
 
     private static void assertRefused(QueryGate gate) {
-        assertThatExceptionOfType(SkyshardException.class)
-                .isThrownBy(() -> gate.awaitTurn("flooder"))
-                .matches(error -> error.getCode().isRetryable())
-                .withMessageContaining("this coordinator is overloaded");
+        assertThat(gate.awaitTurn("flooder")).isFalse();
     }
 }

@@ -243,7 +243,7 @@ public final class HttpCall {
     }
 
     /** Reads the rest of the request: most clients do not read an early error response before they finish sending. */
-    void discardBody() throws IOException {
+    public void discardBody() throws IOException {
         if (request.getLength() > 0 && request.getLength() <= MAX_DISCARDED_BYTES && getHeader("Expect") == null) {
             Content.Source.consumeAll(request);
         }

@@ -80,11 +80,15 @@ public final class QueryEvent {
         byteCount = sentByteCount;
     }
 
+    public void setFailure(SkyshardException failure) {
+        outcome = failure.getCode().name();
+        error = truncateText(failure.getMessage());
+    }
+
     void finishEvent(@Nullable SkyshardException failure) {
         durationNanos = System.nanoTime() - startNanos;
         if (failure != null) {
-            outcome = failure.getCode().name();
-            error = truncateText(failure.getMessage());
+            setFailure(failure);
         }
     }
 

@@ -1,14 +1,20 @@
 package org.skyshard.tap.protocol;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
+import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
+import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.format.VoTableDocument;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -18,6 +24,9 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
+    private final OverloadException overload = new OverloadException();
+    private final byte[] overloadDocument =
+            VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -45,6 +54,11 @@ public final class SyncRoutes implements Routes {
 
     private void recordQuery(HttpCall call) throws IOException {
         context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
+            if (!queryService.admitQuery(call.getUser().name())) {
+                event.setFailure(overload);
+                sendRefusal(call);
+                return;
+            }
             context.quotas().beginSyncQuery(call.getUser().name());
             try {
                 executeQuery(call, event);
@@ -52,6 +66,15 @@ public final class SyncRoutes implements Routes {
                 context.quotas().endSyncQuery(call.getUser().name());
             }
         });
+    }
+
+    /** It parses no parameter and throws no exception, since an overloaded coordinator refuses most of its requests. */
+    private void sendRefusal(HttpCall call) throws IOException {
+        call.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
+        call.setHeader(TapHeaders.ERROR_CODE, overload.getCode().name());
+        call.setHeader("Retry-After", "1");
+        call.discardBody();
+        call.sendBytes(ResultFormat.VOTABLE.getMediaType(), ByteBuffer.wrap(overloadDocument));
     }
 
     private void executeQuery(HttpCall call, QueryEvent event) throws IOException {
