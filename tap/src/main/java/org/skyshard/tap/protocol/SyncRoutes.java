@@ -24,9 +24,7 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
-    private final OverloadException overload = new OverloadException();
-    private final byte[] overloadDocument =
-            VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
+    private final RefusalSender refusalSender = new RefusalSender(Runtime.getRuntime().availableProcessors());
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -55,8 +53,7 @@ public final class SyncRoutes implements Routes {
     private void recordQuery(HttpCall call) throws IOException {
         context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
             if (!queryService.admitQuery(call.getUser().name())) {
-                event.setFailure(overload);
-                sendRefusal(call);
+                refusalSender.sendRefusal(call, event);
                 return;
             }
             context.quotas().beginSyncQuery(call.getUser().name());
@@ -68,14 +65,7 @@ public final class SyncRoutes implements Routes {
         });
     }
 
-    /** It parses no parameter and throws no exception, since an overloaded coordinator refuses most of its requests. */
-    private void sendRefusal(HttpCall call) throws IOException {
-        call.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
-        call.setHeader(TapHeaders.ERROR_CODE, overload.getCode().name());
-        call.setHeader("Retry-After", "1");
-        call.discardBody();
-        call.sendBytes(ResultFormat.VOTABLE.getMediaType(), ByteBuffer.wrap(overloadDocument));
-    }
+    
 
     private void executeQuery(HttpCall call, QueryEvent event) throws IOException {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());

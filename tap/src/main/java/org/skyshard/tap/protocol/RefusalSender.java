@@ -1,0 +1,45 @@
+package org.skyshard.tap.protocol;
+
+import com.google.common.util.concurrent.RateLimiter;
+import java.time.Duration;
+import java.io.IOException;
+import org.skyshard.common.client.TapHeaders;
+import org.skyshard.tap.monitoring.QueryEvent;
+import org.skyshard.tap.http.HttpCall;
+import org.eclipse.jetty.http.HttpStatus;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.format.VoTableDocument;
+import org.skyshard.coordinator.api.OverloadException;
+/**
+ * Answers the requests that an overloaded coordinator refuses. A refusal costs a seventh of a lookup, so their rate is limited:
+ * clients that repeat a refused request at once would otherwise use up the processors. Thread-safe.
+ */
+final class RefusalSender {
+    private static final int REFUSALS_PER_CORE_SECOND = 1000;
+
+    /** Each delayed refusal holds a connection. Further ones are sent at once. */
+    private static final int MAXIMUM_DELAYED_COUNT = 12_000;
+
+    private final OverloadException overload = new OverloadException();
+    private final byte[] document = VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
+    private final RateLimiter rateLimiter;
+    private final Duration maximumDelay;
+
+    RefusalSender(int coreCount) {
+        int rate = REFUSALS_PER_CORE_SECOND * coreCount;
+        rateLimiter = RateLimiter.create(rate);
+        maximumDelay = Duration.ofSeconds(MAXIMUM_DELAYED_COUNT).dividedBy(rate);
+    }
+
+    void sendRefusal(HttpCall call, QueryEvent event) throws IOException {
+        event.setFailure(overload);
+        call.discardBody();
+        var _ = rateLimiter.tryAcquire(maximumDelay);
+        call.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
+        call.setHeader(TapHeaders.ERROR_CODE, overload.getCode().name());
+        call.setHeader("Retry-After", "1");
+        call.sendBytes(ResultFormat.VOTABLE.getMediaType(), ByteBuffer.wrap(document));
+    }
+}
