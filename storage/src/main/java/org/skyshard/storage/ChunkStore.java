@@ -16,6 +16,7 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
 import org.skyshard.storage.file.FileSource;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.LookupSource;
 import org.skyshard.storage.file.OpenFile;
 import org.skyshard.storage.file.ReadAdvisor;
@@ -58,8 +59,12 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     /** Starts a visit that reads only the pages of the requested rows. It does no I/O yet. */
-    public ChunkVisit openLookup(ReleaseManifest manifest, int chunkId) {
-        return new ChunkVisit(manifest, chunkId, lookupBytes, this::openLookupSource);
+    public ChunkVisit openLookup(ReleaseManifest manifest, int chunkId, LookupBudget budget) {
+        return new ChunkVisit(
+                manifest,
+                chunkId,
+                lookupBytes,
+                (name, entry, counter) -> openLookupSource(name, entry, counter, budget));
     }
 
     /** Returns true if recent lookups waited for the disk, so that {@code LookupPlanner.adviseSlices} is worth its cost. */
@@ -73,7 +78,8 @@ public final class ChunkStore implements AutoCloseable {
         return replicatedTables.computeIfAbsent(
                 manifest.toStoredFile(entry),
                 _ -> new ReplicatedTable(
-                        entry.getRowCount(), () -> openPages(manifest, entry).createTable()));
+                        entry.getRowCount(),
+                        () -> openPages(manifest, entry, new LookupBudget()).createTable()));
     }
 
     /**
@@ -84,10 +90,11 @@ public final class ChunkStore implements AutoCloseable {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
         int shardCount = manifest.getTableEntry(table).getIndexShardsCount();
+        LookupBudget budget = new LookupBudget();
         Map<Integer, IdIndex> shards = new HashMap<>();
         LongFunction<IdIndex> shardOpener = key -> shards.computeIfAbsent(
                 manifest.getIndexUnit(table, key),
-                unit -> new IdIndex(openPages(manifest, manifest.getIndexShard(unit)), shardCount));
+                unit -> new IdIndex(openPages(manifest, manifest.getIndexShard(unit), budget), shardCount));
         List<RowLocation> locations = new ArrayList<>();
         for (int first = 0; first < sorted.length; first += MAXIMUM_ADVISED_KEY_COUNT) {
             int end = Math.min(sorted.length, first + MAXIMUM_ADVISED_KEY_COUNT);
@@ -123,14 +130,16 @@ public final class ChunkStore implements AutoCloseable {
         cache.close();
     }
 
-    private FileSource openPages(ReleaseManifest manifest, FileEntry entry) {
-        return openLookupSource(manifest.toStoredFile(entry).name(), entry, lookupBytes::add);
+    private FileSource openPages(ReleaseManifest manifest, FileEntry entry, LookupBudget budget) {
+        return openLookupSource(manifest.toStoredFile(entry).name(), entry, lookupBytes::add, budget);
     }
 
-    private FileSource openLookupSource(String name, FileEntry entry, LongConsumer counter) {
+    private FileSource openLookupSource(String name, FileEntry entry, LongConsumer counter, LookupBudget budget) {
         long startNanos = System.nanoTime();
         OpenFile file = cache.openFile(name, entry, IoClass.LOOKUP);
-        advisor.recordRead(System.nanoTime() - startNanos);
-        return new LookupSource(file, counter, advisor);
+        long nanos = System.nanoTime() - startNanos;
+        advisor.recordRead(nanos);
+        budget.addReadNanos(nanos);
+        return new LookupSource(file, counter, advisor, budget);
     }
 }

@@ -33,6 +33,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.SampleRelease.Row;
 import org.skyshard.storage.file.CorruptFileException;
 import org.skyshard.storage.file.FileCache;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.OpenFile;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
@@ -129,7 +130,7 @@ class ChunkStoreTest {
     @Test
     void lookupReadsOnePageAndOneDirectoryBlock() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK)) {
+                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
             assertThat(visit.getTable("star").getRowCount()).isGreaterThan(2000);
             visit.getTable("star").openColumn(1).read(1500, 1);
             assertThat(visit.getBytesRead()).isBetween(8192L, 8300L + 16 * 40);
@@ -196,7 +197,7 @@ class ChunkStoreTest {
     @Test
     void interruptedReaderDoesNotAffectOthers() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK)) {
+                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
             List<Object> expected = readColumn(visit.getTable("star"), 1);
             Thread.currentThread().interrupt();
             assertThatThrownBy(() -> readColumn(visit.getTable("star"), 1))

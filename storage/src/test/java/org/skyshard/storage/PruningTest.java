@@ -23,6 +23,7 @@ import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.storage.SampleRelease.Row;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.pruning.ChunkPruner;
 import org.skyshard.storage.pruning.RowConstraint;
@@ -134,7 +135,7 @@ class PruningTest {
         Map<Integer, List<Slice>> slices = checkConstraint(null, _ -> true);
         assertThat(countParentRows(slices)).isEqualTo(release.parents.size());
         slices.forEach((chunk, list) -> {
-            try (ChunkVisit visit = store.openLookup(release.manifest, chunk)) {
+            try (ChunkVisit visit = store.openLookup(release.manifest, chunk, new LookupBudget())) {
                 int[] offsets = visit.getChildOffsets("epoch");
                 assertThat(list)
                         .allMatch(slice ->
@@ -174,7 +175,7 @@ class PruningTest {
     private static Map<Integer, List<Slice>> findSlices(List<RowConstraint> constraints) {
         Map<Integer, List<Slice>> slices = new HashMap<>();
         for (int chunk : pruner.findChunks("star", constraints).toArray()) {
-            try (ChunkVisit visit = store.openLookup(release.manifest, chunk)) {
+            try (ChunkVisit visit = store.openLookup(release.manifest, chunk, new LookupBudget())) {
                 slices.put(chunk, SlicePlanner.findSlices(visit, "star", List.of("epoch"), constraints, 1000));
             }
         }

@@ -24,6 +24,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
 import org.skyshard.storage.parquet.ParquetWriter;
@@ -124,7 +125,7 @@ final class StorageBenchmark {
             ChunkStore store, ReleaseManifest manifest, String name, int columnCount, int rowCount) {
         Random random = new Random(3);
         for (int count = 0; count < 5000; count++) {
-            try (ChunkVisit visit = store.openLookup(manifest, random.nextInt(CHUNK_COUNT))) {
+            try (ChunkVisit visit = store.openLookup(manifest, random.nextInt(CHUNK_COUNT), new LookupBudget())) {
                 TableData table = visit.getTable(name);
                 int row = random.nextInt(table.getRowCount() - rowCount);
                 for (int column = 0; column < columnCount; column++) {

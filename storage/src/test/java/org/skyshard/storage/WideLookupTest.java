@@ -20,6 +20,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.release.ChunkVisit;
 import org.skyshard.storage.release.ChunkWriter;
@@ -85,7 +86,7 @@ class WideLookupTest {
     /** Verifies the values, and returns the bytes read after the directory's root. */
     private static long readSlice(int firstRow, int rowCount, int columnCount) {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, 0)) {
+                ChunkVisit visit = store.openLookup(manifest, 0, new LookupBudget())) {
             List<Slice> slices = List.of(new Slice("star", firstRow, firstRow + rowCount, false));
             int[] columns = IntStream.range(0, columnCount).toArray();
             LookupPlanner.chooseLayout(visit, slices, columns);

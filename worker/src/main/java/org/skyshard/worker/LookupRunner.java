@@ -27,6 +27,7 @@ import org.skyshard.executor.api.SharedScan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.pruning.SlicePlanner;
 import org.skyshard.storage.release.ChunkVisit;
@@ -78,6 +79,7 @@ final class LookupRunner implements ChunkTaskRunner {
         private final List<String> childTables;
         private final List<RowConstraint> stageConstraints = new ArrayList<>();
         private final Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();
+        private final LookupBudget budget = new LookupBudget();
         private final SharedScan scan = Fragments.createSharedScan();
 
         Lookup(RunningTask task, FragmentInstance instance, PartialWriter writer) {
@@ -131,7 +133,7 @@ final class LookupRunner implements ChunkTaskRunner {
                 }
             }
             instance.flush();
-            task.sendLastPartial(writer, finishedChunks);
+            task.sendLastPartial(writer, finishedChunks, budget.getReadNanos());
         }
 
         private void executeChunk(int chunk) {
@@ -155,7 +157,7 @@ final class LookupRunner implements ChunkTaskRunner {
 
         /** Finds the chunk's slices and starts their reads. A lookup's visit holds nothing that must be released. */
         private PlannedChunk planChunk(int chunk) {
-            ChunkVisit visit = storage.openLookup(manifest, chunk);
+            ChunkVisit visit = storage.openLookup(manifest, chunk, budget);
             List<Slice> slices = findSlices(visit, rowsByChunk.get(chunk));
             int[] parentColumns = columnsByTable.get(stage.getSliceTable());
             if (readsOnlySlices && parentColumns != null && !slices.isEmpty()) {

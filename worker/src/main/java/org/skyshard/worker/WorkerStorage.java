@@ -16,6 +16,7 @@ import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
 import org.skyshard.storage.ChunkStore;
 import org.skyshard.storage.file.CorruptFileException;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.release.ChunkVisit;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -57,8 +58,8 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         return releases.getManifest(manifestHash);
     }
 
-    ChunkVisit openLookup(ReleaseManifest manifest, int chunk) {
-        return store.openLookup(manifest, chunk);
+    ChunkVisit openLookup(ReleaseManifest manifest, int chunk, LookupBudget budget) {
+        return store.openLookup(manifest, chunk, budget);
     }
 
     boolean isDiskBound() {

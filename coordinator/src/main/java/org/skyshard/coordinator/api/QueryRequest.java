@@ -21,9 +21,18 @@ public record QueryRequest(
         List<AttachedTable> uploads,
         String defaultRelease,
         RetryBudget retries,
-        AtomicReference<QueryCost> cost) {
+        AtomicReference<QueryCost> cost,
+        QueryTrace trace) {
     public QueryRequest(
             String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
-        this(user, sql, rowLimit, uploads, defaultRelease, new RetryBudget(), new AtomicReference<>(QueryCost.ZERO));
+        this(
+                user,
+                sql,
+                rowLimit,
+                uploads,
+                defaultRelease,
+                new RetryBudget(),
+                new AtomicReference<>(QueryCost.ZERO),
+                new QueryTrace());
     }
 }

@@ -13,6 +13,10 @@ final class QueryClassifier {
     private static final double MAXIMUM_ROW_COUNT = 5_000_000;
 
     private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
+
+    /** A chunk is on one disk, which needs 130 ms for this at 125 MiB/s. */
+    private static final long MAXIMUM_BYTES_PER_CHUNK = 16 << 20;
+
     private static final int MAXIMUM_CHUNK_COUNT = 64;
 
     private static final long MAXIMUM_ROW_LIMIT = 100_000;
@@ -30,6 +34,8 @@ final class QueryClassifier {
             StageChunks chunks = stageChunks.get(id);
             if (chunks != null && !(stage.hasRowLimit() && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT)) {
                 if (stage.getConstraintsCount() == 0
+                        || chunks.estimatedByteCount()
+                                > MAXIMUM_BYTES_PER_CHUNK * Math.max(1, countChunks(stage, chunks))
                         || (!chunks.isLookup() && countChunks(stage, chunks) > MAXIMUM_CHUNK_COUNT)) {
                     return false;
                 }
@@ -44,12 +50,14 @@ final class QueryClassifier {
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
     }
 
-    /** Estimates the work of one of a query's tasks, in rows read. */
+    /** Estimates the work of one of a query's tasks, as a sum of rows and bytes read. */
     static long estimateTaskCost(Map<Integer, StageChunks> stageChunks, int workerCount) {
         return stageChunks.values().stream()
                 .mapToLong(stage -> {
                     long chunkCount = stage.chunks().getCardinality();
-                    return (stage.estimatedRowCount() + ROWS_PER_CHUNK_OPENING * chunkCount)
+                    return (stage.estimatedRowCount()
+                                    + stage.estimatedByteCount()
+                                    + ROWS_PER_CHUNK_OPENING * chunkCount)
                             / Math.max(1, Math.min(chunkCount, workerCount));
                 })
                 .max()

@@ -13,6 +13,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.protocol.QuerySummary;
 import org.skyshard.coordinator.schedule.QueryExecution;
 
@@ -76,6 +77,10 @@ public final class QueryRegistry {
             this.request = request;
             this.isJob = isJob;
             creationNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        }
+
+        QueryTrace getTrace() {
+            return request.trace();
         }
 
         void setQueued(boolean isQueued) {

@@ -11,6 +11,7 @@ import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.query.RpcEnvironment.Notification;
@@ -117,6 +118,7 @@ public final class QueryRunner {
             QueryRegistry.Registration registration)
             throws InterruptedException {
         Map<Integer, StageChunks> stageChunks = chunkSelector.selectChunks(query);
+        registration.getTrace().endPhase(QueryTrace.Phase.PRUNING);
         boolean interactive = QueryClassifier.isInteractive(query, stageChunks);
         Explanation explanation = new Explanation(query, stageChunks, interactive);
         if (query.mode() == PlannedQuery.Mode.EXPLAIN) {
@@ -331,6 +333,9 @@ public final class QueryRunner {
             } else {
                 leases.addPartial(key, event.getPartial());
                 event.getMaintained().getPartialsList().forEach(partial -> leases.addPartial(key, partial));
+                if (notification.trace() != null && !execution.isComplete()) {
+                    registration.getTrace().setLastTask(notification.trace());
+                }
                 execution.handleEvent(notification.task(), event);
                 if (event.hasPartial()
                         && notification.task().getStageId() == query.plan().getStagesCount() - 1) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.schedule.InlineBudget;
 import org.skyshard.coordinator.schedule.SchedulerEnvironment;
@@ -31,7 +32,11 @@ import org.skyshard.exchange.task.TaskExecutor;
 /** Connects one execution to the real cluster. Task events collect in a queue, from which the driver thread takes them. */
 final class RpcEnvironment implements SchedulerEnvironment {
     /** A null event is the end of the task's connection. */
-    record Notification(Task task, @Nullable TaskEvent event) {}
+    record Notification(Task task, @Nullable TaskEvent event, QueryTrace.@Nullable WorkerTask trace) {
+        Notification(Task task, @Nullable TaskEvent event) {
+            this(task, event, null);
+        }
+    }
 
     private final NodeRuntime runtime;
     private final NodeHealth health;
@@ -40,6 +45,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final InlineBudget inlineBudget;
     private final HedgeDelay hedgeDelay;
     private final String user;
+    private final long creationNanos = System.nanoTime();
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
     RpcEnvironment(
@@ -229,10 +235,16 @@ final class RpcEnvironment implements SchedulerEnvironment {
         @Override
         public void onNext(TaskEvent event) {
             finished = event.getLast();
+            QueryTrace.WorkerTask trace = null;
             if (interactive && event.hasPartial()) {
-                hedgeDelay.recordLatency(System.nanoTime() - startNanos);
+                trace = new QueryTrace.WorkerTask(
+                        task.getNodeId(),
+                        startNanos - creationNanos,
+                        System.nanoTime() - startNanos,
+                        event.getTiming());
+                hedgeDelay.recordLatency(trace.roundTripNanos());
             }
-            notifications.add(new Notification(task, event));
+            notifications.add(new Notification(task, event, trace));
         }
 
         @Override

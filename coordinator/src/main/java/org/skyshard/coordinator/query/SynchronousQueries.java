@@ -15,6 +15,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.api.RowRangeSource;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.QueryExecution;
@@ -86,6 +87,7 @@ public final class SynchronousQueries implements QueryService {
                         + Long.toHexString(random.nextLong()))
                 .build();
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), null)) {
+            request.trace().endPhase(QueryTrace.Phase.PLANNING);
             QueryRegistry.Registration registration =
                     runner.getRegistry().registerSynchronousQuery(key.getId(), request);
             QueryOutput output;

@@ -1,6 +1,7 @@
 package org.skyshard.exchange.task;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.protocol.TaskTiming;
 
 /**
  * A node's policy for interactive tasks. Users share the slots fairly. A task whose cost was underestimated gives up its
@@ -24,6 +26,7 @@ final class InteractiveLane implements AutoCloseable {
     /** Above the time that a lookup spends loading classes in a new process. */
     private static final long MINIMUM_DEMOTION_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
 
     /** Ends a pooled thread of lowered priority, which an unprivileged process cannot raise again. */
@@ -76,6 +79,15 @@ final class InteractiveLane implements AutoCloseable {
         return CURRENT.isBound() && CURRENT.get().hasOverrun();
     }
 
+    /** Describes the calling thread's task, whose request arrived at {@code arrivalNanos}. */
+    static TaskTiming.Builder measureTask(long arrivalNanos) {
+        Execution execution = CURRENT.get();
+        return TaskTiming.newBuilder()
+                .setElapsedNanos(System.nanoTime() - arrivalNanos)
+                .setQueueNanos(execution.startNanos - arrivalNanos)
+                .setProcessorNanos(getCpuNanos() - execution.startCpuNanos);
+    }
+
     int getWaitingCount() {
         return slots.getWaitingCount();
     }
@@ -86,7 +98,7 @@ final class InteractiveLane implements AutoCloseable {
     }
 
     static long getCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     /** One task on its thread. */

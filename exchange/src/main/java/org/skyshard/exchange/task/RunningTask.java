@@ -136,9 +136,11 @@ public final class RunningTask implements FragmentContext {
         sendEvent(createPartialEvent(writer, units, executionNanos));
     }
 
-    /** Sends a partial as the task's last event, which saves a lookup one message. */
-    public void sendLastPartial(PartialWriter writer, RoaringBitmap units) {
-        stop(createPartialEvent(writer, units, System.nanoTime() - startNanos));
+    /** Sends a lookup's partial as the task's last event, which saves one message. */
+    public void sendLastPartial(PartialWriter writer, RoaringBitmap units, long readNanos) {
+        TaskEvent.Builder event = createPartialEvent(writer, units, System.nanoTime() - startNanos);
+        event.getTimingBuilder().setReadNanos(readNanos);
+        stop(event);
     }
 
     private TaskEvent.Builder createPartialEvent(PartialWriter writer, RoaringBitmap units, long executionNanos) {
@@ -154,7 +156,8 @@ public final class RunningTask implements FragmentContext {
         if (stage.getOutput().hasRouting()) {
             partial.setRoutedChunks(UnitSets.encode(writer.listPartitions()));
         }
-        return TaskEvent.newBuilder().setPartial(writer.seal(partial, limit));
+        TaskEvent.Builder event = TaskEvent.newBuilder().setPartial(writer.seal(partial, limit));
+        return request.getInteractive() ? event.setTiming(InteractiveLane.measureTask(startNanos)) : event;
     }
 
     /** Gives units back to the owner, with a failure if they cannot run here. */

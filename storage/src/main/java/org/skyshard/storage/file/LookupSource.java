@@ -20,12 +20,14 @@ public final class LookupSource extends FileSource implements RangeReader {
     private final PageDirectory directory;
     private final LongConsumer byteCounter;
     private final ReadAdvisor advisor;
+    private final LookupBudget budget;
 
     /** Guarded by this. */
     private final RangeSet<Long> advisedRanges = TreeRangeSet.create();
 
-    public LookupSource(OpenFile file, LongConsumer byteCounter, ReadAdvisor advisor) {
+    public LookupSource(OpenFile file, LongConsumer byteCounter, ReadAdvisor advisor, LookupBudget budget) {
         super(file);
+        this.budget = budget;
         this.advisor = advisor;
         this.byteCounter = byteCounter;
         directory = file.openDirectory(this);
@@ -48,7 +50,9 @@ public final class LookupSource extends FileSource implements RangeReader {
         }
         long startNanos = System.nanoTime();
         file.readBytes(offset, length, target);
-        advisor.recordRead(System.nanoTime() - startNanos - length);
+        long nanos = System.nanoTime() - startNanos;
+        advisor.recordRead(nanos - length);
+        budget.addReadNanos(nanos);
         byteCounter.accept(length);
     }
 
@@ -83,7 +87,12 @@ public final class LookupSource extends FileSource implements RangeReader {
     private void adviseRange(long start, long end) {
         for (long offset = start; offset < end; offset += IoScheduler.MAXIMUM_REQUEST_BYTES) {
             advisor.recordMiss();
-            file.adviseRead(offset, Math.min(IoScheduler.MAXIMUM_REQUEST_BYTES, end - offset));
+            long length = Math.min(IoScheduler.MAXIMUM_REQUEST_BYTES, end - offset);
+            try {
+                file.adviseRead(budget.chargeRead(length), offset, length);
+            } catch (IOException e) {
+                throw reportCorruption(e);
+            }
         }
     }
 }

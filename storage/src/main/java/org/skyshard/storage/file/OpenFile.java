@@ -132,10 +132,12 @@ public final class OpenFile {
         }
     }
 
-    /** Starts a lookup's read into the page cache, and returns at once. */
-    void adviseRead(long offset, long length) {
-        scheduler.recordLookup(length);
-        PageCache.adviseRead(mapping.asSlice(offset, length));
+    /** Starts a read into the page cache in its turn, and does not wait for the bytes. */
+    void adviseRead(IoClass ioClass, long offset, long length) throws IOException {
+        var _ = scheduler.executeRead(ioClass, length, () -> {
+            PageCache.adviseRead(mapping.asSlice(offset, length));
+            return length;
+        });
     }
 
     /** Returns the file's mapping, which stays valid until {@link #releaseMapping}, or null if it has ended. */

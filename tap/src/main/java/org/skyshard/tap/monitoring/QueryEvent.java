@@ -10,6 +10,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.QueryTrace;
 
 /** One line of the query log. The request's thread fills it in, and then hands it to the log. */
 public final class QueryEvent {
@@ -30,6 +31,7 @@ public final class QueryEvent {
 
     private final Instant startTime = Instant.now();
     private final long startNanos = System.nanoTime();
+    private final QueryTrace trace = new QueryTrace();
     private final Kind kind;
     private final String user;
     private final String clientAddress;
@@ -68,6 +70,10 @@ public final class QueryEvent {
 
     public void setCost(QueryCost cost) {
         this.cost = cost;
+    }
+
+    public QueryTrace getTrace() {
+        return trace;
     }
 
     public void setJobId(String jobId) {
@@ -123,12 +129,35 @@ public final class QueryEvent {
             json.writeNumberField("processor_micros", cost.processorNanos() / 1000);
             json.writeNumberField("bytes_read", cost.bytesRead());
         }
+        writeTrace(json);
         writeOptionalField(json, "release", release);
         writeOptionalField(json, "job_id", jobId);
         writeOptionalField(json, "run_id", runId);
         writeOptionalField(json, "query", sql);
         writeOptionalField(json, "error", error);
         json.writeEndObject();
+    }
+
+    private void writeTrace(JsonGenerator json) throws IOException {
+        if (!trace.getPhaseNanos().isEmpty()) {
+            json.writeObjectFieldStart("phase_micros");
+            for (Map.Entry<QueryTrace.Phase, Long> phase : trace.getPhaseNanos().entrySet()) {
+                json.writeNumberField(phase.getKey().getLabel(), phase.getValue() / 1000);
+            }
+            json.writeEndObject();
+        }
+        QueryTrace.WorkerTask task = trace.getLastTask();
+        if (task != null) {
+            json.writeObjectFieldStart("last_task");
+            json.writeStringField("worker", task.workerId());
+            json.writeNumberField("start_micros", task.startNanos() / 1000);
+            json.writeNumberField("round_trip_micros", task.roundTripNanos() / 1000);
+            json.writeNumberField("worker_micros", task.timing().getElapsedNanos() / 1000);
+            json.writeNumberField("queue_micros", task.timing().getQueueNanos() / 1000);
+            json.writeNumberField("processor_micros", task.timing().getProcessorNanos() / 1000);
+            json.writeNumberField("read_micros", task.timing().getReadNanos() / 1000);
+            json.writeEndObject();
+        }
     }
 
     private static void writeOptionalField(JsonGenerator json, String name, String value) throws IOException {

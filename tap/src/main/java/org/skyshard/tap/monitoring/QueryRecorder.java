@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobOutcome;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.tap.http.HttpCall;
 
 /** Records requests in the metrics and the query log. Thread-safe. */
@@ -27,6 +28,7 @@ public final class QueryRecorder {
     private final QueryLog log;
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final Map<Integer, Counter> responseCounters = new ConcurrentHashMap<>();
+    private final Map<QueryTrace.Phase, Timer> phaseTimers = new ConcurrentHashMap<>();
     private final LongAdder activeCount = new LongAdder();
     private final Counter sentBytes;
     private final Counter droppedEvents;
@@ -62,6 +64,11 @@ public final class QueryRecorder {
     private void publishEvent(QueryEvent event) {
         timers.computeIfAbsent(new TimerKey(event.getKind(), event.getOutcome()), this::createTimer)
                 .record(event.getDurationNanos(), TimeUnit.NANOSECONDS);
+        event.getTrace()
+                .getPhaseNanos()
+                .forEach((phase, nanos) -> phaseTimers
+                        .computeIfAbsent(phase, this::createPhaseTimer)
+                        .record(nanos, TimeUnit.NANOSECONDS));
         sentBytes.increment((double) event.getByteCount());
         if (!log.offerEvent(event)) {
             droppedEvents.increment();
@@ -77,13 +84,23 @@ public final class QueryRecorder {
     }
 
     private Timer createTimer(TimerKey key) {
-        return Timer.builder("skyshard.tap.request")
+        return registerTimer(Timer.builder("skyshard.tap.request")
                 .description(
                         "The time from a request's arrival to the last byte of its response, or from a job's creation to its end")
-                .tags("kind", key.kind().getLabel(), "outcome", key.outcome())
-                .serviceLevelObjectives(LongStream.of(1, 5, 10, 25, 50, 100, 250, 500, 2_000, 10_000, 60_000, 600_000)
-                        .mapToObj(Duration::ofMillis)
-                        .toArray(Duration[]::new))
+                .tags("kind", key.kind().getLabel(), "outcome", key.outcome()));
+    }
+
+    private Timer createPhaseTimer(QueryTrace.Phase phase) {
+        return registerTimer(Timer.builder("skyshard.query.phase")
+                .description("The time of synchronous queries in each phase")
+                .tag("phase", phase.getLabel()));
+    }
+
+    private Timer registerTimer(Timer.Builder timer) {
+        return timer.serviceLevelObjectives(
+                        LongStream.of(1, 5, 10, 25, 50, 100, 250, 500, 2_000, 10_000, 60_000, 600_000)
+                                .mapToObj(Duration::ofMillis)
+                                .toArray(Duration[]::new))
                 .register(registry);
     }
 }

@@ -1,17 +1,18 @@
 package org.skyshard.tap.protocol;
 
 import com.google.common.util.concurrent.RateLimiter;
-import java.time.Duration;
 import java.io.IOException;
-import org.skyshard.common.client.TapHeaders;
-import org.skyshard.tap.monitoring.QueryEvent;
-import org.skyshard.tap.http.HttpCall;
-import org.eclipse.jetty.http.HttpStatus;
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.eclipse.jetty.http.HttpStatus;
+import org.skyshard.common.client.TapHeaders;
+import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.VoTableDocument;
-import org.skyshard.coordinator.api.OverloadException;
+import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.monitoring.QueryEvent;
+
 /**
  * Answers the requests that an overloaded coordinator refuses. A refusal costs a seventh of a lookup, so their rate is limited:
  * clients that repeat a refused request at once would otherwise use up the processors. Thread-safe.
@@ -23,7 +24,8 @@ final class RefusalSender {
     private static final int MAXIMUM_DELAYED_COUNT = 12_000;
 
     private final OverloadException overload = new OverloadException();
-    private final byte[] document = VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
+    private final byte[] document =
+            VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
     private final RateLimiter rateLimiter;
     private final Duration maximumDelay;
 

@@ -1,20 +1,18 @@
 package org.skyshard.tap.protocol;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
-import org.eclipse.jetty.http.HttpStatus;
+import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
-import org.skyshard.coordinator.api.OverloadException;
+import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.api.RedirectException;
-import org.skyshard.tap.format.ResultFormat;
-import org.skyshard.tap.format.VoTableDocument;
+import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -24,7 +22,8 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
-    private final RefusalSender refusalSender = new RefusalSender(Runtime.getRuntime().availableProcessors());
+    private final RefusalSender refusalSender =
+            new RefusalSender(Runtime.getRuntime().availableProcessors());
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -56,6 +55,7 @@ public final class SyncRoutes implements Routes {
                 refusalSender.sendRefusal(call, event);
                 return;
             }
+            event.getTrace().endPhase(QueryTrace.Phase.ADMISSION);
             context.quotas().beginSyncQuery(call.getUser().name());
             try {
                 executeQuery(call, event);
@@ -64,8 +64,6 @@ public final class SyncRoutes implements Routes {
             }
         });
     }
-
-    
 
     private void executeQuery(HttpCall call, QueryEvent event) throws IOException {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
@@ -76,7 +74,10 @@ public final class SyncRoutes implements Routes {
                 query.sql(),
                 query.rowLimit(),
                 context.uploadReader().readUploads(call),
-                parameters.getOrDefault("RELEASE", ""));
+                parameters.getOrDefault("RELEASE", ""),
+                new RetryBudget(),
+                new AtomicReference<>(QueryCost.ZERO),
+                event.getTrace());
         try {
             sendResult(call, event, query, request);
         } finally {
@@ -92,8 +93,10 @@ public final class SyncRoutes implements Routes {
                     () -> call.canRedirectToServer()
                             ? queryService.executeOrRedirect(request)
                             : queryService.executeQuery(request));
+            request.trace().endPhase(QueryTrace.Phase.EXECUTION);
             try (QueryResult result = ZeroLimitResult.applyLimit(source, query.rowLimit())) {
                 event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
+                request.trace().endPhase(QueryTrace.Phase.DELIVERY);
                 return;
             } catch (SkyshardException failure) {
                 // The result was lost with its node. While the client has received nothing, a new execution can replace
