@@ -69,7 +69,7 @@ final class FakeBackend implements TapBackend, QueryService {
     final AtomicInteger blockedCount = new AtomicInteger();
     final CountDownLatch unblockLatch = new CountDownLatch(1);
     volatile boolean overloaded;
-volatile QueryRequest lastRequest;
+    volatile QueryRequest lastRequest;
     volatile List<String> readinessProblems = List.of();
 
     private final FakeJobService jobService = new FakeJobService(this);
@@ -78,9 +78,13 @@ volatile QueryRequest lastRequest;
         results.put("one", SampleResults.createSingleColumn(DataType.BIGINT, 9007199254740993L));
     }
 
-    @Override public boolean admitQuery(String user) { return !overloaded; }
+    @Override
+    public boolean admitQuery(String user) {
+        return !overloaded;
+    }
 
-@Override public QueryResult executeQuery(QueryRequest request) {
+    @Override
+    public QueryResult executeQuery(QueryRequest request) {
         lastRequest = request;
         QueryResult queued = queuedResults.poll();
         if (queued != null) {

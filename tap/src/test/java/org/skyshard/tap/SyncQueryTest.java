@@ -77,18 +77,22 @@ class SyncQueryTest extends ServerFixture {
         assertThat(sendGet("/tap/sync?QUERY=one&MAXREC=0").body()).contains("OVERFLOW", "<FIELD", "nrows=\"0\"");
     }
 
-    @Test void refusesQueriesOnlyWhileOverloaded() throws Exception {
-backend.overloaded = true;
-HttpResponse<String> response = sendPost("/tap/sync", "QUERY=one");
-assertThat(response.statusCode()).isEqualTo(503);
-assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
-assertThatThrownBy(() -> client.fetchRows("one")).hasMessageContaining("this coordinator is overloaded").matches(error -> ((SkyshardException) error).getCode() == ErrorCode.RESOURCE_EXHAUSTED);
-assertThat(backend.lastRequest).isNull();
-backend.overloaded = false;
-assertThat(client.fetchRows("one")).hasSize(1);
-}
+    @Test
+    void refusesQueriesOnlyWhileOverloaded() throws Exception {
+        backend.overloaded = true;
+        HttpResponse<String> response = sendPost("/tap/sync", "QUERY=one");
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+        assertThatThrownBy(() -> client.fetchRows("one"))
+                .hasMessageContaining("this coordinator is overloaded")
+                .matches(error -> ((SkyshardException) error).getCode() == ErrorCode.RESOURCE_EXHAUSTED);
+        assertThat(backend.lastRequest).isNull();
+        backend.overloaded = false;
+        assertThat(client.fetchRows("one")).hasSize(1);
+    }
 
-@Test void echoesTheRequestedMediaType() throws Exception {
+    @Test
+    void echoesTheRequestedMediaType() throws Exception {
         assertThat(sendGet("/tap/sync?QUERY=one&FORMAT=text/xml").headers().firstValue("Content-Type"))
                 .hasValue("text/xml");
         assertThat(sendGet("/tap/sync?QUERY=one&FORMAT=application/x-votable+xml;serialization=tabledata")

@@ -135,13 +135,18 @@ class TapClientsTest {
         assertThat(failure.errorOutput()).containsIgnoringCase("absent").hasLineCount(1);
     }
 
-    @Test void logsThePhasesAndTheLastTaskOfALookup() throws Exception {
-runCommand("query", "--url", url, "SELECT TOP 139 ra FROM object").getSuccessfulOutput();
-await().untilAsserted(() -> assertThat(directory.resolve("cluster/data/coordinator-0/http/queries.log")).content()
-.containsPattern("\"planning\":[1-9].*\"execution\":[1-9].*\"worker\":\"worker-.*\"read_micros\":[1-9].*TOP 139"));
-}
+    @Test
+    void logsThePhasesAndTheLastTaskOfALookup() throws Exception {
+        runCommand("query", "--url", url, "SELECT TOP 139 ra FROM object").getSuccessfulOutput();
+        await().untilAsserted(
+                        () -> assertThat(directory.resolve("cluster/data/coordinator-0/http/queries.log"))
+                                .content()
+                                .containsPattern(
+                                        "\"planning\":[1-9].*\"execution\":[1-9].*\"worker\":\"worker-.*\"read_micros\":[1-9].*TOP 139"));
+    }
 
-@Test void logsTheOutcomesOfJobs() throws Exception {
+    @Test
+    void logsTheOutcomesOfJobs() throws Exception {
         runCommand("query", "--url", url, "--async", "SELECT TOP 137 ra FROM object")
                 .getSuccessfulOutput();
         runCommand("query", "--url", url, "--async", "SELECT unlogged FROM object");
