@@ -97,6 +97,19 @@ final class StageExecution {
         return !consumers.isEmpty() && !Stages.isRepeatable(stage);
     }
 
+    /** Returns how many consecutive units share the transfer of their inputs, if they run in one task. */
+    int getGroupSize() {
+        return inputs.stream()
+                .mapToInt(input -> input.stage.getOutput().getGroupSize())
+                .reduce(1, Math::max);
+    }
+
+    /** Returns true if the output is sorted only when it is read in the order of the units. */
+    private boolean hasOrderedOutput() {
+        return stage.getOutput().getKind() == StageOutput.Kind.GATHER
+                && inputs.stream().anyMatch(input -> input.stage.getOutput().getKind() == StageOutput.Kind.RANGE);
+    }
+
     boolean isChunkStage() {
         return stage.getKind() == Stage.Kind.CHUNKS;
     }
@@ -114,10 +127,7 @@ final class StageExecution {
             return false;
         }
         HeldPartials held = partialsByHolder.get(HeldPartials.Holder.fromPartial(partial));
-        if (held != null
-                && !consumers.isEmpty()
-                && !copiedNames.contains(partial.getName())
-                && (isChunkStage() || stage.getOutput().getKind() != StageOutput.Kind.GATHER)) {
+        if (held != null && !consumers.isEmpty() && !copiedNames.contains(partial.getName()) && !hasOrderedOutput()) {
 
             for (Partial earlier : held.listPartials()) {
                 if (!earlier.getName().equals(partial.getName())

@@ -69,17 +69,24 @@ final class TaskRequests {
                 .setComputesRowChecksum(stage.needsRowChecksum())
                 .setIsolated(!query.interactive() && stage.failures.needsIsolation(units))
                 .setInlineByteLimit(Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, inlineBytes));
+        int groupSize = stage.getGroupSize();
+        RoaringBitmap groups = groupSize == 1
+                ? units
+                : RoaringBitmap.bitmapOf(
+                        units.stream().map(unit -> unit / groupSize).toArray());
         for (StageExecution input : stage.inputs) {
             boolean routed = input.stage.getOutput().hasRouting();
             boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER && !routed;
-            PartialList.Builder partials =
-                    PartialList.newBuilder().setPartitioned(partitioned).setRouted(routed);
+            PartialList.Builder partials = PartialList.newBuilder()
+                    .setPartitioned(partitioned)
+                    .setRouted(routed)
+                    .setGroupSize(input.stage.getOutput().getGroupSize());
             for (Partial partial : outputsByStage.computeIfAbsent(input.id, _ -> input.getOutput())) {
                 partials.addPartials(
                         routed
                                 ? selectChunks(partial, units)
                                 : partitioned
-                                        ? selectPartitions(partial, units)
+                                        ? selectPartitions(partial, groups)
                                         : partial.getHolderId().isEmpty() ? partial : getHeader(partial));
             }
             request.putInputs(input.id, partials.build());

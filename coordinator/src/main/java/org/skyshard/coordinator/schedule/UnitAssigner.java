@@ -35,18 +35,22 @@ final class UnitAssigner {
         Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
+        int groupSize = stage.getGroupSize();
         // All queries draw their consumers from the same few workers, so that connections to producers are reused.
         // Those are evenly spaced, since adjacent IDs share a machine.
         int stride = Integer.highestOneBit(Math.max(
                 1,
                 candidates.size()
-                        / Math.max(MINIMUM_CONSUMER_COUNT, stage.getLedger().getPlannedCount())));
+                        / Math.max(
+                                MINIMUM_CONSUMER_COUNT,
+                                Math.ceilDiv(stage.getLedger().getPlannedCount(), groupSize))));
         int offset = (query.key().getId().hashCode() >>> 8) + stage.id;
         int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
                     ? findReplica(stage, unit, isAllowed)
-                    : findNode(stage, unit, candidates, (offset + unit) % consumerCount * stride, isAllowed);
+                    : findNode(
+                            stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, isAllowed);
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
         return new Assignment(unitsByNode, unassignedUnits);

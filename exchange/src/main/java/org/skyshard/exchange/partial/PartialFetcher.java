@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -46,6 +48,12 @@ public final class PartialFetcher {
 
     /** Returns one partition of the output of stage {@code stageId}, which is an input of the task. */
     public PartialReader openInput(TaskRequest request, int stageId, int partition, RetryPolicy policy) {
+        return openInputShares(request, stageId, partition, policy, 1).getFirst();
+    }
+
+    /** As {@link #openInput}, divided between 1 to {@code maximumCount} readers that different threads may use. */
+    public List<PartialReader> openInputShares(
+            TaskRequest request, int stageId, int partition, RetryPolicy policy, int maximumCount) {
         String queryId = request.getQuery().getId();
         PartialList input = request.getInputsOrThrow(stageId);
         List<Integer> partitions = List.of(partition);
@@ -57,13 +65,17 @@ public final class PartialFetcher {
                     transfers,
                     Hashing.murmur3_32_fixed().hashUnencodedChars(scopes.nodeId).asInt());
         }
-        return new PartialReader(new TransferSequence(
-                transfers,
-                transfer -> new ResumingFrames(
-                        transfer.partials(),
-                        openTransfer(queryId, transfer, partitions),
-                        partial -> openDirect(queryId, List.of(updateAddress(partial)), partitions),
-                        policy)));
+        Function<Transfer, FrameStream> openStream = transfer -> new ResumingFrames(
+                transfer.partials(),
+                openTransfer(queryId, transfer, partitions),
+                partial -> openDirect(queryId, List.of(updateAddress(partial)), partitions),
+                policy);
+        int shareCount = Math.clamp(transfers.size(), 1, maximumCount);
+        return IntStream.range(0, shareCount)
+                .mapToObj(share -> transfers.subList(
+                        transfers.size() * share / shareCount, transfers.size() * (share + 1) / shareCount))
+                .map(share -> new PartialReader(new TransferSequence(share, openStream)))
+                .toList();
     }
 
     /** A holder that has restarted may listen on another port. */

@@ -37,9 +37,36 @@ public final class PartialReader implements BatchSource {
                 frames = next.newInput();
             }
         } catch (RuntimeException e) {
-            SkyshardException cause = SkyshardException.classify(e);
-            throw cause.getCode().isRetryable() ? new UnreadablePartialException(stream.getSource(), cause) : cause;
+            throw classifyFailure(e, stream.getSource());
         }
+    }
+
+    /**
+     * Returns the batches of the next message, or null at the end. They may be decoded while another thread uses this reader.
+     * An alternative to {@link #readBatch}.
+     */
+    public @Nullable BatchSource readMessage(FrameCodec.Reader messageDecoder) {
+        try {
+            ByteString message = stream.readFrames();
+            return message == null ? null : decodeMessage(message.newInput(), stream.getSource(), messageDecoder);
+        } catch (RuntimeException e) {
+            throw classifyFailure(e, stream.getSource());
+        }
+    }
+
+    private static BatchSource decodeMessage(InputStream message, Partial source, FrameCodec.Reader decoder) {
+        return () -> {
+            try {
+                return decoder.readFrame(message);
+            } catch (RuntimeException e) {
+                throw classifyFailure(e, source);
+            }
+        };
+    }
+
+    private static SkyshardException classifyFailure(RuntimeException failure, Partial source) {
+        SkyshardException cause = SkyshardException.classify(failure);
+        return cause.getCode().isRetryable() ? new UnreadablePartialException(source, cause) : cause;
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     private static final int FRAME_OVERHEAD_BYTES = 160;
     private static final int STREAM_BUFFER_BYTES = 128 << 10;
+    private static final int MINIMUM_PACKED_ROW_COUNT = 16;
 
     private record Extent(int partition, long offset, int length) {}
 
@@ -62,6 +63,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private final MemoryBudget memory;
     private final long bufferBytes;
     private final boolean computesRowChecksum;
+    private final boolean packsFrames;
 
     // Guarded by this.
     private Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
@@ -86,6 +88,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                 MINIMUM_BUFFER_BYTES,
                 MAXIMUM_BUFFER_BYTES);
         this.computesRowChecksum = computesRowChecksum;
+        this.packsFrames = partitionCount > 1;
     }
 
     @Override
@@ -93,7 +96,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         if (batch.rowCount() > 0) {
             writeFrames(
                     partition,
-                    FrameCodec.encodeFrame(batch),
+                    packsFrames && batch.rowCount() >= MINIMUM_PACKED_ROW_COUNT
+                            ? FrameCodec.encodePackedFrame(batch)
+                            : FrameCodec.encodeFrame(batch),
                     batch.rowCount(),
                     computesRowChecksum ? computeRowChecksum(batch) : 0);
         }

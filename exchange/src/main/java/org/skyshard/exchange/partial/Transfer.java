@@ -38,7 +38,11 @@ record Transfer(List<Partial> partials, Partial contact) {
                 .toList();
         int holderCount =
                 (int) files.stream().map(Partial::getHolderId).distinct().count();
-        if (holderCount <= directHolderLimit || estimateBytes(files) > holderCount * MAXIMUM_RELAYED_BYTES_PER_HOLDER) {
+        // One connection serves all partitions of a consumer.
+        long consumerBytes = files.stream()
+                .mapToLong(file -> file.getByteCount() / Math.max(1, Math.min(file.getPartitionCount(), consumerCount)))
+                .sum();
+        if (holderCount <= directHolderLimit || consumerBytes > holderCount * MAXIMUM_RELAYED_BYTES_PER_HOLDER) {
             return planDirect(partials);
         }
         int groupSize = IntMath.sqrt(holderCount, RoundingMode.CEILING);
@@ -70,10 +74,7 @@ record Transfer(List<Partial> partials, Partial contact) {
 
     /** Returns the expected size of one partition. */
     long estimateBytes() {
-        return estimateBytes(partials);
-    }
 
-    private static long estimateBytes(List<Partial> partials) {
         return partials.stream()
                 .mapToLong(partial -> partial.getByteCount() / Math.max(1, partial.getPartitionCount()))
                 .sum();

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -50,6 +51,7 @@ public final class RunningTask implements FragmentContext {
     private final Runnable fencing = this::stopSupersededTask;
     private final QueryScope scope;
     private final SealInterval sealInterval;
+    private final @Nullable GroupedInputs groupedInputs;
     private final AtomicBoolean holdsIsolationPermit = new AtomicBoolean();
     private final LongAdder unreportedNanos = new LongAdder();
     private final LongAdder unreportedBytes = new LongAdder();
@@ -74,6 +76,8 @@ public final class RunningTask implements FragmentContext {
                 request,
                 stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL
                         || stage.getRoot().getSort().getPartial());
+        this.groupedInputs =
+                stage.getKind() == Stage.Kind.PARTITIONS ? new GroupedInputs(this, executor.getFetcher()) : null;
         this.scope = executor.scopes.addTask(request.getQuery(), request.getInteractive(), fencing);
     }
 
@@ -368,12 +372,17 @@ public final class RunningTask implements FragmentContext {
             return executor.getFetcher().openRoutedInput(request.getQuery().getId(), input.getPartials(0));
         }
         // A thread of a convoy must not wait for a node.
-        return executor.getFetcher()
-                .openInput(
-                        request,
-                        stageId,
-                        partition,
-                        new RetryPolicy(scanning ? 0 : request.getInputTimeoutNanos(), this::checkCancelled));
+        RetryPolicy policy = new RetryPolicy(scanning ? 0 : request.getInputTimeoutNanos(), this::checkCancelled);
+        return input.getGroupSize() > 1
+                ? Objects.requireNonNull(groupedInputs).openInput(stageId, partition, policy)
+                : executor.getFetcher().openInput(request, stageId, partition, policy);
+    }
+
+    /** Discards the input that has been received for a unit that has ended or will not start. */
+    void releaseInputs(int unit) {
+        if (groupedInputs != null) {
+            groupedInputs.finishUnit(unit);
+        }
     }
 
     @Override

@@ -166,6 +166,7 @@ public final class TaskExecutor implements AutoCloseable {
         }
         runRemainingUnits(task, fragment, remainingUnits);
         CompletableFuture.allOf(otherThreads).join();
+        units.stream().forEach(task::releaseInputs);
     }
 
     private void runRemainingUnits(RunningTask task, Fragment fragment, PrimitiveIterator.OfInt units) {
@@ -179,6 +180,7 @@ public final class TaskExecutor implements AutoCloseable {
             }
             try {
                 inputBuffers.runWithBuffers(task, true, () -> runUnit(task, fragment, unit));
+                task.releaseInputs(unit);
             } catch (RuntimeException | Error e) {
                 task.fail(e);
             }

@@ -12,19 +12,32 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
+import org.skyshard.common.vector.BlockCodec;
 
 /**
  * The format of partial results, result parts, stored uploads and spill files: a sequence of frames, so that
  * concatenation keeps it valid. A frame is a big-endian 32-bit length, the CRC32C of the body, and a body in
  * {@link BatchCodec}'s versioned format.
+ * In a shuffle, the body can instead be the version byte 2 and a {@link BlockCodec} block.
  */
 public final class FrameCodec {
     private static final int HEADER_BYTES = 8;
+    private static final byte PACKED_VERSION = 2;
+    private static final ThreadLocal<BlockCodec> BLOCK_CODEC = ThreadLocal.withInitial(BlockCodec::new);
 
     private FrameCodec() {}
 
     public static ByteString encodeFrame(Batch batch) {
         return wrapBody(BatchCodec.encode(batch, null));
+    }
+
+    /** Returns a frame with bit-packed numbers. It must not become part of a stored result. */
+    public static ByteString encodePackedFrame(Batch batch) {
+        ByteBuffer block = BLOCK_CODEC.get().encode(batch, 0, batch.rowCount());
+        return wrapBody(ByteBuffer.allocate(1 + block.remaining())
+                .put(PACKED_VERSION)
+                .put(block)
+                .flip());
     }
 
     public static ByteString wrapBody(ByteBuffer body) {
@@ -50,7 +63,9 @@ public final class FrameCodec {
                         || computeChecksum(ByteBuffer.wrap(body, 0, length)) != header.getInt()) {
                     throw createCorruption();
                 }
-                return BatchCodec.decode(ByteBuffer.wrap(body, 0, length));
+                return length > 0 && body[0] == PACKED_VERSION
+                        ? BlockCodec.decode(body, 1)
+                        : BatchCodec.decode(ByteBuffer.wrap(body, 0, length));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

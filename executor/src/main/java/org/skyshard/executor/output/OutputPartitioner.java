@@ -1,10 +1,13 @@
 package org.skyshard.executor.output;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.hash.KeyHashes;
@@ -47,7 +50,9 @@ public final class OutputPartitioner implements Operator {
     private @Nullable PartitionBuffer unaggregatedBuffer;
 
     private final @Nullable RangeBoundaries ranges;
+    private final int groupSize;
     private int[] partitions = {};
+    private int[] indexesInGroup = {};
     private long[] hashes = {};
 
     /** {@code ranges} is present if the stage has RANGE output. */
@@ -60,10 +65,20 @@ public final class OutputPartitioner implements Operator {
                 stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
         pendingRows = new BatchBuilder(types);
+        groupSize = Math.max(1, stage.getOutput().getGroupSize());
         StageOutput output = stage.getOutput();
         buffer = output.getKind() == StageOutput.Kind.GATHER || output.getPartitionCount() <= 1
                 ? null
-                : new PartitionBuffer(types, output.getPartitionCount(), context.getMemory(), sink);
+                : createBuffer(types);
+    }
+
+    private PartitionBuffer createBuffer(List<DataType> rowTypes) {
+        List<DataType> bufferTypes = new ArrayList<>(rowTypes);
+        if (groupSize > 1) {
+            bufferTypes.add(DataType.INTEGER);
+        }
+        return new PartitionBuffer(
+                bufferTypes, Math.ceilDiv(stage.getOutput().getPartitionCount(), groupSize), context.getMemory(), sink);
     }
 
     @Override
@@ -75,14 +90,14 @@ public final class OutputPartitioner implements Operator {
             int columnCount = types.size();
             if (batch instanceof UnaggregatedBatch rows) {
                 if (unaggregatedBuffer == null) {
-                    unaggregatedBuffer = new PartitionBuffer(
-                            rows.types(), stage.getOutput().getPartitionCount(), context.getMemory(), sink);
+                    unaggregatedBuffer = createBuffer(rows.types());
                 }
                 target = unaggregatedBuffer;
                 columnCount = rows.types().size();
             }
+            Batch columns = RowCopier.viewColumns(batch, columnCount);
             target.append(
-                    RowCopier.viewColumns(batch, columnCount),
+                    groupSize > 1 ? assignGroups(columns, batch.getSelection()) : columns,
                     batch.getSelection().getRows(),
                     partitions,
                     count);
@@ -145,6 +160,21 @@ public final class OutputPartitioner implements Operator {
             sink.write(0, pendingRows.getBatch());
             pendingRows.clear();
         }
+    }
+
+    /** Replaces {@link #partitions} by their groups, and returns the columns with each partition's index in its group. */
+    private Batch assignGroups(Batch batch, Selection selection) {
+        if (indexesInGroup.length < batch.rowCount()) {
+            indexesInGroup = new int[batch.rowCount()];
+        }
+        int[] rows = selection.getRows();
+        for (int index = 0; index < selection.getCount(); index++) {
+            indexesInGroup[rows[index]] = partitions[index] % groupSize;
+            partitions[index] /= groupSize;
+        }
+        List<ColumnVector> columns = new ArrayList<>(batch.columns());
+        columns.add(new IntColumn(indexesInGroup, null));
+        return new Batch(batch.rowCount(), columns);
     }
 
     private void assignPartitions(RowBatch batch, int count) {

@@ -12,6 +12,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BlockCodec;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.ExecutionContext;

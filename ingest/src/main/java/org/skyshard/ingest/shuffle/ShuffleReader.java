@@ -21,6 +21,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BlockCodec;
 import org.skyshard.ingest.proto.Block;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;

@@ -13,6 +13,7 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BlockCodec;
 import org.skyshard.ingest.proto.UnitResult;
 
 /** Writes the file that {@link UnitFile} describes. A partition keeps the order of its rows. For one thread. */

@@ -20,8 +20,13 @@ import org.skyshard.planner.scalar.Column;
  * fragments with the same columns, whose union is its rows.
  */
 final class StageGraph {
-    /** Every producing thread buffers rows for each partition. */
-    private static final int MAXIMUM_PARTITIONS = 16_384;
+    private static final int MAXIMUM_PARTITIONS = 32_768;
+
+    /** Every producing thread buffers rows for each group of partitions, and every producer serves a request for each. */
+    private static final int MAXIMUM_GROUP_COUNT = 1024;
+
+    /** Up to this count, partitioning once costs less than dividing groups again (journal/shuffle.md). */
+    private static final int MAXIMUM_UNGROUPED_PARTITIONS = 256;
 
     private static final int MAXIMUM_PARTITIONS_PER_CORE = 16;
 
@@ -121,14 +126,24 @@ final class StageGraph {
         double fullCount = bytes / Math.max(1, options.partitionBytes());
         double count = Math.min(
                 Math.ceil(fullCount / coreCount) * coreCount, Math.ceil(fullCount / MINIMUM_PARTITION_FRACTION));
-        return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, MAXIMUM_PARTITIONS_PER_CORE * coreCount));
+        int maximumPerCore = Math.clamp(MAXIMUM_GROUP_COUNT / getWorkerCount(), 1, MAXIMUM_PARTITIONS_PER_CORE);
+        return (int) Math.clamp(count, 2, Math.min(MAXIMUM_PARTITIONS, maximumPerCore * coreCount));
+    }
+
+    /** Returns the partitions that one worker runs at once, or 0 if they are transferred separately. */
+    private int chooseGroupSize(int partitionCount) {
+        int groupSize = Math.ceilDiv(Math.min(partitionCount, getCoreCount()), getWorkerCount());
+        return groupSize > 1 && partitionCount > MAXIMUM_UNGROUPED_PARTITIONS * options.getScale() ? groupSize : 0;
     }
 
     private Fragment partition(List<Fragment> branches, StageOutput output, List<Column> hashKeys) {
         Distribution distribution = new Distribution.Partitioned(output.getPartitionCount(), hashKeys);
+        StageOutput grouped = output.toBuilder()
+                .setGroupSize(chooseGroupSize(output.getPartitionCount()))
+                .build();
         return unite(
                 branches.stream()
-                        .map(branch -> exchange(branch, output, distribution))
+                        .map(branch -> exchange(branch, grouped, distribution))
                         .toList(),
                 distribution);
     }

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.shuffle;
+package org.skyshard.common.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +9,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.Batches;
 
 class BlockCodecTest {
     private static final List<DataType> TYPES = List.of(

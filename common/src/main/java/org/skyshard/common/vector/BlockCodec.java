@@ -1,4 +1,4 @@
-package org.skyshard.ingest.shuffle;
+package org.skyshard.common.vector;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,15 +9,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchCodec;
-import org.skyshard.common.vector.Bitmaps;
-import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.LongColumn;
-import org.skyshard.common.vector.Vectors;
 
 /**
  * Encodes shuffled rows about as compactly as a chunk stores them. An encoder is for one thread.
@@ -42,7 +33,7 @@ public final class BlockCodec {
     private long[] values = new long[0];
 
     /** Encodes rows {@code [first, first + count)}. The result is valid until the next call. */
-    ByteBuffer encode(Batch rows, int first, int count) {
+    public ByteBuffer encode(Batch rows, int first, int count) {
         output.clear();
         values = values.length < count ? new long[count] : values;
         reserveBytes(2 * Integer.BYTES).putInt(count).putInt(rows.columns().size());
@@ -64,7 +55,12 @@ public final class BlockCodec {
 
     /** Requires bytes whose checksum has been verified. */
     public static Batch decode(byte[] bytes) {
-        ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return decode(bytes, 0);
+    }
+
+    /** Decodes the block that starts at {@code offset}. The batch shares nothing with {@code bytes}. */
+    public static Batch decode(byte[] bytes, int offset) {
+        ByteBuffer input = ByteBuffer.wrap(bytes).position(offset).order(ByteOrder.LITTLE_ENDIAN);
         long[] values = new long[input.getInt()];
         @Nullable ColumnVector[] numeric = new ColumnVector[input.getInt()];
         for (int column = 0; column < numeric.length; column++) {
