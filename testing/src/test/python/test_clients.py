@@ -57,6 +57,20 @@ class ClientTest(unittest.TestCase):
                 table["object_class"] = table["object_class"].astype(str)
                 self.assertEqual({name: table[name].tolist() for name in table.colnames}, expected)
 
+    def test_geometries_are_dali_arrays(self):
+        query = """SELECT POINT(RAJ2000, "B-V") AS p, CIRCLE(1, 2, "B-V") AS c, POLYGON(0, 0, 0, 1, "B-V", 1) AS g, id
+                   FROM labels.label ORDER BY id"""
+        for run_query in (service.run_sync, service.run_async):
+            for response_format in ("votable", "votable/td"):
+                with self.subTest(run_query=run_query.__name__, response_format=response_format):
+                    result = run_query(query, responseformat=response_format)
+                    self.assertEqual([result.getdesc(name).xtype for name in "pcg"], ["point", "circle", "polygon"])
+                    self.assertEqual(result["p"].tolist(), [[10.5, 0.5], [None, None]])
+                    self.assertEqual(result["c"].tolist(), [[1, 2, 0.5], [None, None, None]])
+                    self.assertEqual(result["g"][0].tolist(), [0, 0, 0, 1, 0.5, 1])
+                    self.assertEqual(result["id"].tolist(), [1, 2])
+        self.assertEqual(service.run_sync("SELECT CAST(POINT(1.5, 2.5) AS VARCHAR) AS p")["p"].tolist(), ["1.5 2.5"])
+
     def test_maxrec_marks_only_truncated_results(self):
         for run_query in (service.run_sync, service.run_async):
             truncated = run_query("SELECT TOP 6 ra FROM object", maxrec=5)

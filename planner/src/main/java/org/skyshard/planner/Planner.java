@@ -81,7 +81,7 @@ public final class Planner {
         Set<String> originalNames = new HashSet<>();
         fields.forEach(field -> originalNames.add(field.getName().toLowerCase(Locale.ROOT)));
         if (originalNames.size() == fields.size()) {
-            return fields.stream().map(Field::schema).toList();
+            return fields.stream().map(Field::toResultColumn).toList();
         }
         Map<String, Integer> lastSuffixes = new HashMap<>();
         List<ColumnSchema> columns = new ArrayList<>();
@@ -91,7 +91,7 @@ public final class Planner {
             while (suffix > 1 && !originalNames.add(key + "_" + suffix)) {
                 suffix = lastSuffixes.merge(key, 1, Integer::sum);
             }
-            columns.add((suffix == 1 ? field : field.withName(field.getName() + "_" + suffix)).schema());
+            columns.add((suffix == 1 ? field : field.withName(field.getName() + "_" + suffix)).toResultColumn());
         }
         return columns;
     }

@@ -54,7 +54,13 @@ class ResultFormatTest extends ServerFixture {
         backend.results.put("q", SampleResults.createSingleColumn(DataType.VARCHAR, "a,b", null, "a\tb", " a", "µ\""));
         assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=csv").body())
                 .isEqualTo("x\n\"a,b\"\n\"\"\n\"a\tb\"\n\" a\"\n\"µ\"\"\"\n");
-        assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=tsv").body()).startsWith("x\na,b\n\"\"\n\"a\tb\"\n");
+        assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=tsv").body()).startsWith("x\na,b\n\"\"\n");
+    }
+
+    @Test
+    void escapesTabsAndLineBreaksInTsv() throws Exception {
+        backend.results.put("q", SampleResults.createSingleColumn(DataType.VARCHAR, "a\tb\r\n\\t", "\\alpha"));
+        assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=tsv").body()).isEqualTo("x\n\"a\\tb\\r\\n\\\\t\"\n\\alpha\n");
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -26,6 +27,7 @@ public final class StoredTables {
                         .setUcd(column.ucd())
                         .setDescription(column.description())
                         .setUploaded(column.uploaded())
+                        .setGeometryType(Objects.toString(column.geometryType(), ""))
                         .build())
                 .toList();
     }
@@ -38,7 +40,8 @@ public final class StoredTables {
                         column.getUnit(),
                         column.getUcd(),
                         column.getDescription(),
-                        column.getUploaded()))
+                        column.getUploaded(),
+                        column.getGeometryType().isEmpty() ? null : GeometryType.valueOf(column.getGeometryType())))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.tapschema;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.GeometryType;
 
 /** The VOTable attributes of a SQL type. */
 public record VoTableType(
@@ -20,6 +21,14 @@ public record VoTableType(
             case VARCHAR -> new VoTableType("unicodeChar", "*", null);
             case BINARY -> new VoTableType("char", "*", null);
             case TIMESTAMP -> new VoTableType("char", "*", "timestamp");
+        };
+    }
+
+    public static VoTableType fromGeometryType(GeometryType type) {
+        return switch (type) {
+            case POINT -> new VoTableType("double", "2", "point");
+            case CIRCLE -> new VoTableType("double", "3", "circle");
+            case POLYGON -> new VoTableType("double", "*", "polygon");
         };
     }
 }

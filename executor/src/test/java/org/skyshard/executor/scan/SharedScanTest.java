@@ -1,6 +1,5 @@
 package org.skyshard.executor.scan;
 
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.executor.expression.Expressions.createCall;
@@ -17,6 +16,7 @@ import static org.skyshard.executor.scan.RandomChunk.PARENT;
 import static org.skyshard.executor.scan.RandomChunk.createScan;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;

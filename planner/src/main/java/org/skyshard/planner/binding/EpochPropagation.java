@@ -4,6 +4,7 @@ import static org.skyshard.planner.scalar.Scalars.apply;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -42,7 +43,7 @@ final class EpochPropagation {
                 apply(Function.ADD, computeDisplacement(radialMotion, scale), Constant.of(1.0)),
                 computeDisplacement(values.get(3), scale),
                 computeDisplacement(values.get(4), scale));
-        return new Geometry(Geometry.Shape.POINT, CoordinateSystem.parse("ICRS"), position);
+        return new Geometry(GeometryType.POINT, CoordinateSystem.parse("ICRS"), position);
     }
 
     /** A NULL {@code motion} counts as zero. */

@@ -37,6 +37,10 @@ public record Field(
         return schema.name();
     }
 
+    public ColumnSchema toResultColumn() {
+        return schema.withGeometryType(geometry == null ? null : geometry.shape());
+    }
+
     public Field withName(String name) {
         ColumnSchema renamed = new ColumnSchema(
                 name, schema.type(), schema.unit(), schema.ucd(), schema.description(), schema.uploaded());

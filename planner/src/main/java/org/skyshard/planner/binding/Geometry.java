@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
@@ -23,7 +24,7 @@ import org.skyshard.planner.scalar.Scalars;
  * @param enclosingCircle a circle around a polygon that varies by row, which lets a join on it use a neighbor search
  */
 public record Geometry(
-        Shape shape,
+        GeometryType shape,
         CoordinateSystem system,
         List<Scalar> components,
         @Nullable Geometry enclosingCircle) {
@@ -32,13 +33,7 @@ public record Geometry(
     private static final Constant HALF_TURN = Constant.of(180.0);
     private static final Constant FULL_TURN = Constant.of(360.0);
 
-    public enum Shape {
-        POINT,
-        CIRCLE,
-        POLYGON
-    }
-
-    Geometry(Shape shape, CoordinateSystem system, List<Scalar> components) {
+    Geometry(GeometryType shape, CoordinateSystem system, List<Scalar> components) {
         this(shape, system, components, null);
     }
 
@@ -53,13 +48,16 @@ public record Geometry(
             vertices.addAll(computePosition(ra, dec, Constant.of(1.0), east, north));
         }
         if (Scalars.getColumns(ra).isEmpty() && Scalars.getColumns(dec).isEmpty()) {
-            return new Geometry(Shape.POLYGON, system, vertices);
+            return new Geometry(GeometryType.POLYGON, system, vertices);
         }
         // Half of the sum of the sides reaches every corner; the excess covers rounding.
         Scalar sides = apply(Function.ADD, apply(Function.ABS, width), apply(Function.ABS, height));
         Scalar radius = apply(Function.MULTIPLY, sides, Constant.of(0.501));
         return new Geometry(
-                Shape.POLYGON, system, vertices, new Geometry(Shape.CIRCLE, system, List.of(ra, dec, radius)));
+                GeometryType.POLYGON,
+                system,
+                vertices,
+                new Geometry(GeometryType.CIRCLE, system, List.of(ra, dec, radius)));
     }
 
     /** Returns the direction of the vector that has the given components in the local basis at {@code ra} and {@code dec}. */
@@ -82,7 +80,7 @@ public record Geometry(
     static Geometry createPolygon(CoordinateSystem system, List<Scalar> vertices) {
         if (vertices.size() > 2 * MAXIMUM_ENCLOSED_VERTICES
                 || vertices.stream().allMatch(value -> Scalars.getColumns(value).isEmpty())) {
-            return new Geometry(Shape.POLYGON, system, vertices);
+            return new Geometry(GeometryType.POLYGON, system, vertices);
         }
         // Every vertex is within half of the perimeter of the first. A circle smaller than a hemisphere is convex, so
         // it also holds the interior.
@@ -103,10 +101,10 @@ public record Geometry(
                 HALF_TURN,
                 apply(Function.MULTIPLY, perimeter, Constant.of(0.501)));
         return new Geometry(
-                Shape.POLYGON,
+                GeometryType.POLYGON,
                 system,
                 vertices,
-                new Geometry(Shape.CIRCLE, system, List.of(vertices.get(0), vertices.get(1), radius)));
+                new Geometry(GeometryType.CIRCLE, system, List.of(vertices.get(0), vertices.get(1), radius)));
     }
 
     boolean hasLayoutOf(Geometry other) {
@@ -115,9 +113,9 @@ public record Geometry(
 
     Geometry computeCentroid() {
         return new Geometry(
-                Shape.POINT,
+                GeometryType.POINT,
                 system,
-                shape == Shape.POLYGON ? PolygonCentroid.computePosition(components) : getCenter());
+                shape == GeometryType.POLYGON ? PolygonCentroid.computePosition(components) : getCenter());
     }
 
     /** Returns the same coordinates, interpreted in {@code newSystem}. */
@@ -133,7 +131,7 @@ public record Geometry(
             converted.addAll(
                     FrameConversion.convertPosition(components.subList(index, index + 2), system.frame(), target));
         }
-        if (shape == Shape.CIRCLE) {
+        if (shape == GeometryType.CIRCLE) {
             converted.add(getRadius());
         }
         return new Geometry(
@@ -153,7 +151,7 @@ public record Geometry(
     }
 
     Scalar computeArea() {
-        if (shape == Shape.POLYGON) {
+        if (shape == GeometryType.POLYGON) {
             return new Call(Function.POLYGON_AREA, ValueType.DOUBLE, components);
         }
         Scalar sine =
@@ -167,19 +165,19 @@ public record Geometry(
     }
 
     Scalar testWithin(Geometry outer) {
-        if (shape == Shape.POINT) {
+        if (shape == GeometryType.POINT) {
             return testIntersects(outer);
         }
-        if (shape == Shape.CIRCLE && outer.shape == Shape.POLYGON) {
+        if (shape == GeometryType.CIRCLE && outer.shape == GeometryType.POLYGON) {
             return Scalars.conjoin(
                     outer.testContainsPosition(getCenter()),
                     isAtMost(getRadius(), outer.computeEdgeDistance(getCenter())));
         }
-        if (shape == Shape.CIRCLE) {
+        if (shape == GeometryType.CIRCLE) {
             Scalar reach = apply(Function.ADD, computeDistance(outer), getRadius());
             return Scalars.disjoin(isAtMost(reach, outer.getRadius()), isAtMost(HALF_TURN, outer.getRadius()));
         }
-        if (outer.shape == Shape.POLYGON) {
+        if (outer.shape == GeometryType.POLYGON) {
             return testPolygons(Function.POLYGON_WITHIN_POLYGON, outer);
         }
         // A polygon is within a circle if it avoids the circle's complement, which is a circle around the antipode.
@@ -195,10 +193,12 @@ public record Geometry(
         if (shape.compareTo(other.shape) > 0) {
             return other.testIntersects(this);
         }
-        if (other.shape != Shape.POLYGON) {
+        if (other.shape != GeometryType.POLYGON) {
             return isAtMost(
                     computeDistance(other),
-                    shape == Shape.POINT ? other.getRadius() : apply(Function.ADD, getRadius(), other.getRadius()));
+                    shape == GeometryType.POINT
+                            ? other.getRadius()
+                            : apply(Function.ADD, getRadius(), other.getRadius()));
         }
         return switch (shape) {
             case POINT ->
@@ -219,7 +219,7 @@ public record Geometry(
     }
 
     private Scalar getRadius() {
-        return shape == Shape.CIRCLE ? components.get(2) : ZERO;
+        return shape == GeometryType.CIRCLE ? components.get(2) : ZERO;
     }
 
     private Scalar testContainsPosition(List<Scalar> position) {

@@ -21,6 +21,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
@@ -245,7 +246,7 @@ final class GeometryBinder {
     }
 
     private static Geometry requirePoint(String name, Geometry geometry) {
-        if (geometry.shape() != Geometry.Shape.POINT) {
+        if (geometry.shape() != GeometryType.POINT) {
             throw new InvalidCallException(name + " needs a POINT, not a " + geometry.shape());
         }
         return geometry;
@@ -339,7 +340,7 @@ final class GeometryBinder {
                         ? declared
                         : new CoordinateSystem(computedFrame, CoordinateSystem.Origin.INFERRED);
             }
-            points.add(new Geometry(Geometry.Shape.POINT, system, position));
+            points.add(new Geometry(GeometryType.POINT, system, position));
         }
         CoordinateSystem common = declared.isExplicit() ? declared : findPreferredSystem(points);
         List<Scalar> converted = new ArrayList<>();
@@ -385,7 +386,7 @@ final class GeometryBinder {
         }
         return name.equals("POLYGON")
                 ? Geometry.createPolygon(system, numbers)
-                : new Geometry(Geometry.Shape.valueOf(name), system, numbers);
+                : new Geometry(GeometryType.valueOf(name), system, numbers);
     }
 
     /** Reads the STC-S text of one shape: its name, words that give the coordinate system, and its numbers. */

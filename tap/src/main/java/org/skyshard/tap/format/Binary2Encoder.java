@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.OutputColumn;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
@@ -17,6 +18,7 @@ final class Binary2Encoder implements ResultEncoder {
     private static final int LINE_BYTES = 48 << 10;
 
     private final OutputBuffer output;
+    private final List<ColumnSchema> columns;
     private final List<DataType> types;
     private final boolean overflow;
 
@@ -25,6 +27,7 @@ final class Binary2Encoder implements ResultEncoder {
 
     Binary2Encoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
+        columns = result.getColumns();
         types = OutputTypes.resolveVoTableTypes(result, knownColumns);
         overflow = result.isOverflow();
         output.appendText(VoTableDocument.formatHeader(result, types) + "<BINARY2>\n<STREAM encoding=\"base64\">\n");
@@ -33,7 +36,7 @@ final class Binary2Encoder implements ResultEncoder {
     @Override
     public SegmentEncoder createSegmentEncoder() {
         return new BufferedSegmentEncoder(
-                (batch, segment) -> Binary2Rows.appendBatch(batch, types, segment), segment -> {
+                (batch, segment) -> Binary2Rows.appendBatch(batch, columns, types, segment), segment -> {
                     rows.moveFrom(segment);
                     moveAsBase64(rows.getSize() - rows.getSize() % 3);
                 });

@@ -6,6 +6,8 @@ import static org.skyshard.tap.format.BinaryValues.BLOCK_ROW_COUNT;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -15,13 +17,19 @@ import org.skyshard.common.vector.FloatColumn;
 
 /** Appends rows in the BINARY2 layout, before Base64: each row's NULL flags and then its values. For one thread. */
 final class Binary2Rows {
+    private final List<ColumnSchema> columns;
     private final List<DataType> types;
     private final OutputBuffer rows;
     private final int flagByteCount;
     private final int[] rowStarts;
     private final int[] positions;
 
-    private Binary2Rows(List<DataType> types, OutputBuffer rows, int blockRowCount) {
+    /** The encoded values of the current block, by column and row. Null for a column that is not a geometry. */
+    private final byte[][][] geometryValues;
+
+    private Binary2Rows(List<ColumnSchema> columns, List<DataType> types, OutputBuffer rows, int blockRowCount) {
+        this.columns = columns;
+        geometryValues = new byte[columns.size()][][];
         this.types = types;
         this.rows = rows;
         flagByteCount = (types.size() + 7) / 8;
@@ -29,12 +37,12 @@ final class Binary2Rows {
         positions = new int[blockRowCount];
     }
 
-    static void appendBatch(Batch batch, List<DataType> types, OutputBuffer rows) {
+    static void appendBatch(Batch batch, List<ColumnSchema> columns, List<DataType> types, OutputBuffer rows) {
         ColumnVector[] vectors = new ColumnVector[types.size()];
         Arrays.setAll(
                 vectors,
                 index -> OutputTypes.convertVector(batch.getColumn(index), types.get(index), batch.rowCount()));
-        Binary2Rows encoder = new Binary2Rows(types, rows, Math.min(BLOCK_ROW_COUNT, batch.rowCount()));
+        Binary2Rows encoder = new Binary2Rows(columns, types, rows, Math.min(BLOCK_ROW_COUNT, batch.rowCount()));
         for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += BLOCK_ROW_COUNT) {
             encoder.encodeBlock(vectors, firstRow, Math.min(BLOCK_ROW_COUNT, batch.rowCount() - firstRow));
         }
@@ -47,7 +55,13 @@ final class Binary2Rows {
         int fixedOffset = flagByteCount;
         for (int column = 0; column < vectors.length; column++) {
             setNullFlags(vectors[column], column, firstRow, rowCount);
-            if (vectors[column] instanceof BytesColumn strings) {
+            if (geometryValues[column] != null) {
+                for (int index = 0; index < rowCount; index++) {
+                    byte[] value = geometryValues[column][index];
+                    System.arraycopy(value, 0, target, positions[index] + fixedOffset, value.length);
+                    positions[index] += value.length;
+                }
+            } else if (vectors[column] instanceof BytesColumn strings) {
                 boolean wide = types.get(column) == DataType.VARCHAR;
                 for (int index = 0; index < rowCount; index++) {
                     positions[index] += putString(strings, firstRow + index, wide, positions[index] + fixedOffset);
@@ -67,7 +81,16 @@ final class Binary2Rows {
         int fixedBytes = flagByteCount;
         Arrays.fill(positions, 0);
         for (int column = 0; column < vectors.length; column++) {
-            if (vectors[column] instanceof BytesColumn strings) {
+            GeometryType geometryType = columns.get(column).geometryType();
+            if (geometryType != null) {
+                geometryValues[column] = new byte[rowCount][];
+                for (int index = 0; index < rowCount; index++) {
+                    byte[] value =
+                            GeometryArrays.encodeValue((BytesColumn) vectors[column], firstRow + index, geometryType);
+                    geometryValues[column][index] = value;
+                    positions[index] += value.length;
+                }
+            } else if (vectors[column] instanceof BytesColumn strings) {
                 fixedBytes += Integer.BYTES;
                 int unitBytes = types.get(column) == DataType.VARCHAR ? 2 : 1;
                 for (int index = 0; index < rowCount; index++) {

@@ -7,7 +7,10 @@ import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 
-/** Writes CSV or TSV with a header line and the quoting of RFC 4180. NULL is an empty field, and '' is {@code ""}. */
+/**
+ * Writes CSV or TSV with a header line and the quoting of RFC 4180. NULL is an empty field, and '' is {@code ""}.
+ * TAP forbids tabs and line breaks in a TSV value, so a quoted TSV value has backslash escapes.
+ */
 final class DelimitedEncoder implements ResultEncoder {
     private final List<ColumnSchema> columns;
     private final char delimiter;
@@ -65,10 +68,15 @@ final class DelimitedEncoder implements ResultEncoder {
         }
         target.write('"');
         for (int index = start; index < end; index++) {
-            if (data[index] == '"') {
-                target.write('"');
+            int escapeIndex = delimiter == '\t' ? "\t\n\r\\".indexOf(data[index]) : -1;
+            if (escapeIndex >= 0) {
+                target.write('\\');
+                target.write("tnr\\".charAt(escapeIndex));
+            } else if (data[index] == '"') {
+                target.appendText("\"\"");
+            } else {
+                target.write(data[index]);
             }
-            target.write(data[index]);
         }
         target.write('"');
     }

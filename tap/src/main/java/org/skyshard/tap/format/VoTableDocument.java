@@ -27,7 +27,9 @@ public final class VoTableDocument {
         xml.openElement("TABLE", "name", "result", "nrows", Long.toString(result.getRowCount()));
         for (int index = 0; index < outputTypes.size(); index++) {
             ColumnSchema column = result.getColumns().get(index);
-            VoTableType type = VoTableType.fromDataType(outputTypes.get(index));
+            VoTableType type = column.geometryType() != null
+                    ? VoTableType.fromGeometryType(column.geometryType())
+                    : VoTableType.fromDataType(outputTypes.get(index));
             xml.openElement(
                             "FIELD",
                             "name",
@@ -39,7 +41,7 @@ public final class VoTableDocument {
                             "xtype",
                             nullToEmpty(type.xtype()),
                             "unit",
-                            column.unit(),
+                            column.geometryType() != null ? "deg" : column.unit(),
                             "ucd",
                             column.ucd())
                     .addOptionalElement("DESCRIPTION", column.description())

@@ -11,7 +11,7 @@ import org.skyshard.tap.format.ResultFormat;
  */
 record ResultFile(String jobId, ResultPart part, ResultFormat format, Supplier<QueryResult> jobResult) {
     /** Change it whenever an encoder's bytes change, so that neither a download nor a layout is used across versions. */
-    private static final int ENCODING_VERSION = 3;
+    private static final int ENCODING_VERSION = 4;
 
     /** Identifies the bytes. */
     String getKey() {

@@ -22,8 +22,8 @@ function formatFloat(value) {
   return String(Number(value.toPrecision(digitCount)));
 }
 
-/** @type {(bytes: Uint8Array, types: string[]) => (string | null)[][]} */
-function decodeRows(bytes, types) {
+/** @type {(bytes: Uint8Array, types: string[], arraySizes: (string | null)[]) => (string | null)[][]} */
+function decodeRows(bytes, types, arraySizes) {
   const data = new DataView(bytes.buffer);
   const rows = [];
   let offset = 0;
@@ -38,9 +38,15 @@ function decodeRows(bytes, types) {
     offset += 4 + data.getInt32(start) * (type === "char" ? 1 : 2);
     return (type === "char" ? UTF_8 : UTF_16).decode(bytes.subarray(start + 4, offset));
   };
+  /** A numeric array, which is a geometry, becomes its elements separated by spaces. @type {(type: string, index: number) => string} */
+  const readCell = (type, index) => {
+    if (!arraySizes[index] || !(type in FIXED_TYPES)) return readValue(type);
+    const length = Number(arraySizes[index] === "*" ? readValue("int") : arraySizes[index]);
+    return Array.from({ length }, () => readValue(type)).join(" ");
+  };
   while (offset < bytes.length) {
     const nullFlags = bytes.subarray(offset, (offset += Math.ceil(types.length / 8)));
-    rows.push(types.map(readValue).map((value, index) => (nullFlags[index >> 3] & (0x80 >> (index & 7)) ? null : value)));
+    rows.push(types.map(readCell).map((value, index) => (nullFlags[index >> 3] & (0x80 >> (index & 7)) ? null : value)));
   }
   return rows;
 }
@@ -50,6 +56,7 @@ export async function readResult(response) {
   const table = parseXml(await response.text());
   const fields = [...table.querySelectorAll("FIELD")];
   const types = fields.map(field => field.getAttribute("datatype") ?? "");
+  const arraySizes = fields.map(field => field.getAttribute("arraysize"));
   const stream = atob(table.querySelector("STREAM")?.textContent ?? "");
   return {
     release: response.headers.get("Skyshard-Release") ?? "",
@@ -57,8 +64,8 @@ export async function readResult(response) {
     fields: fields.map((field, index) => ({
       name: field.getAttribute("name") ?? "",
       unit: field.getAttribute("unit") ?? "",
-      numeric: types[index] in FIXED_TYPES && types[index] !== "boolean",
+      numeric: types[index] in FIXED_TYPES && types[index] !== "boolean" && !arraySizes[index],
     })),
-    rows: decodeRows(new Uint8Array(stream.length).map((_, index) => stream.charCodeAt(index)), types),
+    rows: decodeRows(new Uint8Array(stream.length).map((_, index) => stream.charCodeAt(index)), types, arraySizes),
   };
 }

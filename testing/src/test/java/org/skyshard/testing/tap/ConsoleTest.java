@@ -94,9 +94,10 @@ class ConsoleTest {
     void keepsDraftsAndShowsEveryType() {
         String draft =
                 "SELECT CAST(NULL AS VARCHAR), '', 'é', TRUE, FALSE, 1::SMALLINT, -2::INTEGER, 0.1::REAL, 0.1 + 0.2,"
-                        + " CAST(NULL AS BIGINT), DATE '2024-01-31'";
+                        + " CAST(NULL AS BIGINT), DATE '2024-01-31', POINT(1, 2.5), POLYGON(0, 0, 0, 1, 1, 1), 'end'";
         runQuery(draft);
         browser.waitForText("#table tbody", "é true false 1 -2 0.1 0.30000000000000004 NULL 2024-01-31");
+        browser.waitForText("#table tbody", " 1 2.5 0 0 0 1 1 1 end");
         assertThat(browser.findElement("td:nth-child(1)").getText()).isEqualTo("NULL");
         assertThat(browser.findElement("td:nth-child(2)").getText()).isEmpty();
 
