@@ -4,9 +4,9 @@ import java.nio.file.Path;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.ingest.reader.FileLayout;
-import org.skyshard.ingest.reader.FileSplit;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.storage.release.IdKeys;
 

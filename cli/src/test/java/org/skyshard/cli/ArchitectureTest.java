@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the package structure of all modules. */
 class ArchitectureTest {
-    private static final long MAX_CLASSES_PER_PACKAGE = 45;
+    private static final long MAX_CLASSES_PER_PACKAGE = 40;
     private static final String GENERATED_PACKAGES = ".*\\.(plan|proto)|.*\\.(coordinator|exchange)\\.protocol";
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -17,7 +17,7 @@ import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.HivePartitions;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
 
 /** The files of a manifest. Only keys are shuffled by ID; whole rows cross the network once, to their chunks. */

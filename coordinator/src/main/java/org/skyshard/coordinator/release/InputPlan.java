@@ -18,7 +18,7 @@ import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.TablePlan;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.unit.GeneratedIds;
 import org.skyshard.ingest.unit.InputSplits;
 import org.skyshard.storage.release.TableEntries;

@@ -10,7 +10,7 @@ import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.reader.FileLayout;
+import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.unit.InputSplits;
 
 /** The units of INSPECT for one table, and what they find. Files with equal columns share one layout. For one thread. */

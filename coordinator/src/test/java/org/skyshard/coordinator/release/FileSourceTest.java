@@ -13,7 +13,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestValue;
 import org.skyshard.ingest.proto.InputSplit;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 
 class FileSourceTest {
     /** A load that version 0.1.0 has stored resumes only if its inputs still hash as this text does. */

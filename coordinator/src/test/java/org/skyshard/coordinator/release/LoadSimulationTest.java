@@ -40,7 +40,7 @@ import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.ingest.unit.InputSplits;
 import org.skyshard.storage.proto.ChunkEntry;

@@ -8,7 +8,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 
 /** Fills a batch row by row; the values of a row are added in column order. */
 final class RowWriter {

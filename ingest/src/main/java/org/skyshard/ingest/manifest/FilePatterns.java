@@ -18,7 +18,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Expands the {@code files} entries of a manifest: paths, glob patterns and directories, including HATS catalogs. */
 final class FilePatterns {

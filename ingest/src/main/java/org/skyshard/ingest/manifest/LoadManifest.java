@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** A syntactically valid manifest whose file patterns have been expanded. */
 public record LoadManifest(String release, double overlapDegrees, List<Table> tables) {

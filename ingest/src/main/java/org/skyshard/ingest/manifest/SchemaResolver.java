@@ -18,10 +18,10 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.ingest.reader.ColumnNames;
-import org.skyshard.ingest.reader.ColumnTypes;
-import org.skyshard.ingest.reader.FileLayout;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Derives the tables' schemas from their files' columns and the manifest's overrides. */
 public final class SchemaResolver {

@@ -12,7 +12,21 @@ import java.util.stream.Stream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.column.TypeInference;
+import org.skyshard.ingest.reader.csv.CsvHeader;
+import org.skyshard.ingest.reader.csv.CsvHeaderDetector;
+import org.skyshard.ingest.reader.csv.CsvRow;
+import org.skyshard.ingest.reader.csv.CsvRows;
+import org.skyshard.ingest.reader.csv.CsvSplitter;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Delimited text. Types are inferred from every row, so a late value never contradicts them. */
 final class CsvFormat implements TableFormat {

@@ -6,6 +6,16 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.csv.CsvRow;
+import org.skyshard.ingest.reader.csv.CsvRows;
+import org.skyshard.ingest.reader.csv.CsvSplitter;
+import org.skyshard.ingest.reader.csv.EcsvHeader;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * Astropy's Enhanced CSV. STIL's reader is not used: it refuses astropy's YAML tags, takes UTF-8 for ASCII and turns

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.column.ArrayText;
 import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.table.ColumnInfo;
 
@@ -102,7 +103,7 @@ final class FitsField {
         return descriptorBytes > 0 ? repeatCount * descriptorBytes : Math.toIntExact(getByteCount(repeatCount));
     }
 
-    /** Returns a value that {@link ValueConverter#append} accepts. */
+    /** Returns a value that {@code ValueConverter.append} accepts. */
     @Nullable
     Object readCell(ByteBuffer row, FitsHeap heap) throws IOException {
         if (descriptorBytes == 0 || repeatCount == 0) {

@@ -11,6 +11,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.column.AstropyMasks;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.FitsTableBuilder;
 import uk.ac.starlink.table.TableSink;
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * The variable-length arrays of a FITS binary table. Writers store each column's arrays in row order, so one stream for

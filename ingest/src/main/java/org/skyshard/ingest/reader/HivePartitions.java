@@ -21,6 +21,12 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.column.ValueConverter;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** The columns that a Hive-partitioned table keeps in the names of directories, such as {@code band=g}. */
 public final class HivePartitions {

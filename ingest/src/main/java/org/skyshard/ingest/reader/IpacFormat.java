@@ -18,7 +18,15 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.column.TypeInference;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** IPAC's fixed-width tables. STIL's reader is not used, because it turns malformed and overflowing values into NULL. */
 final class IpacFormat implements TableFormat {

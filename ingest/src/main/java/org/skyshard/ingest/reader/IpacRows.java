@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** The lines of an IPAC table: comments after a backslash, header lines whose bars bound the columns, and data. */
 final class IpacRows {

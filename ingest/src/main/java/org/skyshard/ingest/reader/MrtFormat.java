@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
+import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.table.TableSink;
 import uk.ac.starlink.table.formats.ErrorMode;
 import uk.ac.starlink.table.formats.MrtTableBuilder;

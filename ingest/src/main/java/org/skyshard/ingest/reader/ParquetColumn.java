@@ -31,6 +31,9 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.ingest.reader.column.ArrayText;
+import org.skyshard.ingest.reader.column.ValueConverter;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * One leaf column of a Parquet file and its conversion to a SQL type. A struct's fields become columns named

@@ -21,6 +21,13 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.ingest.reader.column.AstropyMasks;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.ScheduledInputFile;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
 final class ParquetFormat implements TableFormat {

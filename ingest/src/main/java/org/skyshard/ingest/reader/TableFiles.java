@@ -23,6 +23,9 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.xml.sax.SAXParseException;
 
 /** Reads table files, whose format is recognized from their contents. Every problem in a file is INVALID_INPUT. */
@@ -90,7 +93,7 @@ public final class TableFiles {
      * Passes a split's rows to the consumer in file order, in batches that it may retain. The consumer's exceptions
      * propagate unchanged.
      *
-     * @param columns the columns to read, matched by {@link ColumnNames#find} and converted to these types
+     * @param columns the columns to read, matched by {@code ColumnNames.find} and converted to these types
      */
     public static void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
         AtomicLong rowCount = new AtomicLong();

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.column.ArrayText;
+import org.skyshard.ingest.reader.column.TextValues;
 
 /**
  * Corrects the cells that STIL decodes for one FIELD. STIL turns malformed text and astropy's {@code +InF} into NULL or
@@ -20,7 +22,7 @@ record VoTableField(String datatype, String nullText, boolean isArray) {
     private static final Splitter WORD_SPLITTER =
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
-    /** Returns a value that {@link ValueConverter#append} accepts. {@code text} is null in a binary table. */
+    /** Returns a value that {@code ValueConverter.append} accepts. {@code text} is null in a binary table. */
     @Nullable
     Object correctCell(@Nullable Object cell, @Nullable String text) {
         if (isArray && text != null && !datatype.equals("char") && !datatype.equals("unicodeChar")) {

@@ -8,7 +8,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Reads the splits of a unit. IDs and positions are validated, and ra is normalized. For one thread. */
 final class InputReader {

@@ -18,13 +18,13 @@ import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.reader.ColumnNames;
-import org.skyshard.ingest.reader.DateOrder;
-import org.skyshard.ingest.reader.FileLayout;
-import org.skyshard.ingest.reader.FileSplit;
 import org.skyshard.ingest.reader.HivePartitions;
-import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.TableEntries;
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 
 /** Regroups rows into batches of one size, which are valid only while the consumer runs. For one thread. */
 final class Rebatcher {

@@ -13,7 +13,7 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 

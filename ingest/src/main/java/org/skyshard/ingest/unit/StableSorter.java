@@ -13,7 +13,7 @@ import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.plan.SortKey;
 
 /** Sorts shuffled rows by a key in bounded memory, keeping the input order of equal keys. For one thread. */

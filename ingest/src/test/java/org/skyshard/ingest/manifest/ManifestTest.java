@@ -18,8 +18,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.ingest.reader.ColumnTypes;
-import org.skyshard.ingest.reader.TableFile;
+import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
 
 class ManifestTest {

@@ -27,6 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 class CsvFormatTest {
     private static final String CLEAN = "id,ra,dec,name\n1152921504606846977,10.5,-20.25,Alpha\n2,,0.5,Gämma\n";

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.ingest.reader.input.TableFile;
 
 class FitsFormatTest {
     @TempDir

@@ -21,7 +21,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.MemoryBudget;
-import org.skyshard.ingest.reader.ColumnTypes;
+import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.storage.release.TableEntries;
 
 class ChildSorterTest {

@@ -17,10 +17,10 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.ingest.reader.FileLayout;
-import org.skyshard.ingest.reader.FileSplit;
-import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 class ColumnGroupsTest {
     @Test

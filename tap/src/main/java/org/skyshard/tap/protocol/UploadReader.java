@@ -18,8 +18,8 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.tapschema.AttachedTables;
-import org.skyshard.ingest.reader.TableFile;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
 

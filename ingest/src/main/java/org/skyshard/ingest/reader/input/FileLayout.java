@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.input;
 
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ public record FileLayout(
         Map<Integer, String> typeErrors,
         List<FileSplit> splits) {
     /** For a format that declares its types. */
-    FileLayout(List<ColumnSchema> columns, Set<Integer> untypedColumns, List<FileSplit> splits) {
+    public FileLayout(List<ColumnSchema> columns, Set<Integer> untypedColumns, List<FileSplit> splits) {
         this(columns, untypedColumns, Map.of(), splits);
     }
 }

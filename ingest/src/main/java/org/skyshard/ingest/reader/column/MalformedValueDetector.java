@@ -1,17 +1,18 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * Finds the column of a text file that is VARCHAR only because of malformed numbers or dates. It would otherwise load
  * without an error, and then compare and sort as text.
  */
-final class MalformedValueDetector {
+public final class MalformedValueDetector {
     /** {@code row} is zero-based. */
-    record MalformedValue(long row, String problem) {
-        String formatMessage(TableFile file, String column) {
+    public record MalformedValue(long row, String problem) {
+        public String formatMessage(TableFile file, String column) {
             return String.valueOf(file.createError(row, column, problem).getMessage());
         }
     }

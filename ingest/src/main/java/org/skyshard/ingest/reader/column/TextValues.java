@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 
 /** The spellings of values in text files. Arguments have passed through {@link #normalizeText}. */
-final class TextValues {
+public final class TextValues {
     private static final Set<String> NULL_SPELLINGS =
             Set.of("NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>");
     private static final Set<String> NON_TEXT_NULL_SPELLINGS =
@@ -62,24 +62,24 @@ final class TextValues {
     private TextValues() {}
 
     /** Removes surrounding white space, and replaces the typographic minus sign. */
-    static String normalizeText(String text) {
+    public static String normalizeText(String text) {
         return text.strip().replace('\u2212', '-');
     }
 
     /** Returns whether an unquoted field means NULL in a VARCHAR column. */
-    static boolean isNullText(String text) {
+    public static boolean isNullText(String text) {
         return text.isEmpty() || text.length() <= LONGEST_NULL_SPELLING && NULL_SPELLINGS.contains(text);
     }
 
     /** Returns whether a field means NULL in a column of any other type. */
-    static boolean isNullValue(String text) {
+    public static boolean isNullValue(String text) {
         return isNullText(text)
                 || text.length() <= LONGEST_NULL_SPELLING
                         && NON_TEXT_NULL_SPELLINGS.contains(text.toLowerCase(Locale.ROOT));
     }
 
     /** Returns the first of BIGINT, DECIMAL, DOUBLE, BOOLEAN, TIMESTAMP and VARCHAR that holds a non-NULL field. */
-    static DataType inferType(String text) {
+    public static DataType inferType(String text) {
         int start = skipSign(text, 0);
         int end = skipDigits(text, start);
         int digitCount = end - start;
@@ -103,7 +103,7 @@ final class TextValues {
     }
 
     /** Returns whether the text is a decimal number, with an optional exponent after E or, as in Fortran, D. */
-    static boolean isNumber(String text) {
+    public static boolean isNumber(String text) {
         int start = skipSign(text, 0);
         int end = skipDigits(text, start);
         int digitCount = end - start;
@@ -145,12 +145,12 @@ final class TextValues {
         return new BigDecimal(rounded, precision).compareTo(exact) != 0;
     }
 
-    static boolean isInfinity(String text) {
+    public static boolean isInfinity(String text) {
         return INFINITY_SPELLINGS.contains(text.toLowerCase(Locale.ROOT));
     }
 
     /** Requires {@link #isNumber}. A REAL is rounded once, from the decimal value. */
-    static double parseNumber(String text, DataType type) {
+    public static double parseNumber(String text, DataType type) {
         String number = normalizeExponent(text);
         return type == DataType.REAL ? JavaFloatParser.parseFloat(number) : JavaDoubleParser.parseDouble(number);
     }
@@ -159,7 +159,7 @@ final class TextValues {
         return number.replace('D', 'E').replace('d', 'e');
     }
 
-    static @Nullable Boolean parseBoolean(String text) {
+    public static @Nullable Boolean parseBoolean(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "t", "yes", "y", "1" -> true;
             case "false", "f", "no", "n", "0" -> false;

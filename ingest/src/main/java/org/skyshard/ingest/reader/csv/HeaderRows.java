@@ -1,9 +1,10 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.skyshard.ingest.reader.column.TextValues;
 
 /** Recognizes the kinds of rows that precede the data of a text file. */
 final class HeaderRows {

@@ -1,8 +1,9 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Matches column names across files and manifests. */
 public final class ColumnNames {
@@ -25,7 +26,7 @@ public final class ColumnNames {
     }
 
     /** Returns the index in {@code names} of each column. */
-    static int[] findAll(TableFile file, List<String> names, List<ColumnSchema> columns) {
+    public static int[] findAll(TableFile file, List<String> names, List<ColumnSchema> columns) {
         int[] indexes = new int[columns.size()];
         for (int column = 0; column < indexes.length; column++) {
             indexes[column] = find(names, columns.get(column).name());

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.input;
 
 import dev.hardwood.InputFile;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import org.skyshard.exchange.task.ExecutionThreads;
  * A mapped Parquet file whose ranges are first read into the page cache through the disk's scheduler. The decoder would
  * otherwise fault them in at full priority, and on the carriers of the virtual threads that also serve lookups.
  */
-final class ScheduledInputFile implements InputFile {
+public final class ScheduledInputFile implements InputFile {
     private static final ExecutorService READ_EXECUTOR = ExecutionThreads.createBulkPool("parquet-read", 16);
     private static final ThreadLocal<ByteBuffer> READ_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(512 << 10));
@@ -25,7 +25,7 @@ final class ScheduledInputFile implements InputFile {
     private final InputFile mapped;
     private final Path path;
 
-    ScheduledInputFile(Path path) {
+    public ScheduledInputFile(Path path) {
         mapped = InputFile.of(path);
         this.path = path;
     }

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Appends a file's values to one column. A value that the column's type cannot hold is an error, never a NULL. */
-final class ValueConverter {
+public final class ValueConverter {
     private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(38);
     private static final double EXACT_DOUBLE_LIMIT = 1e15;
     private static final int MAXIMUM_INTEGER_TEXT_LENGTH = 100;
@@ -20,14 +22,14 @@ final class ValueConverter {
     private final ColumnSchema column;
     private final ColumnBuilder builder;
 
-    ValueConverter(TableFile file, ColumnSchema column, ColumnBuilder builder) {
+    public ValueConverter(TableFile file, ColumnSchema column, ColumnBuilder builder) {
         this.file = file;
         this.column = column;
         this.builder = builder;
     }
 
     /** Appends null, a Boolean, Number, LocalDateTime or String; a VARCHAR column takes any object as its text. */
-    void append(@Nullable Object value, long row) {
+    public void append(@Nullable Object value, long row) {
         if (value == null
                 || (value instanceof Double || value instanceof Float)
                         && Double.isNaN(((Number) value).doubleValue())) {

@@ -1,7 +1,8 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.regex.Pattern;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Text formats whose markup would load as rows if they were read as delimited text. */
 final class UnsupportedTextFormats {

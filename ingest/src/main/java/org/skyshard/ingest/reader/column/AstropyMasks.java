@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.skyshard.common.vector.ColumnVector;
  * Astropy writes a masked column to Parquet, and on request to FITS and ECSV, without NULLs: {@code x} holds arbitrary
  * values where it is masked, and a column {@code x.mask} of Booleans, or of arrays of them, marks those.
  */
-final class AstropyMasks {
+public final class AstropyMasks {
     private static final String SUFFIX = ".mask";
 
     private final List<ColumnSchema> fileColumns;
@@ -24,7 +24,7 @@ final class AstropyMasks {
     private final Set<String> maskNames;
 
     /** A file has masks only if it has astropy's description of serialized columns. */
-    AstropyMasks(List<ColumnSchema> fileColumns, boolean hasAstropyMetadata) {
+    public AstropyMasks(List<ColumnSchema> fileColumns, boolean hasAstropyMetadata) {
         this.fileColumns = fileColumns;
         fileNames = ColumnNames.getNames(fileColumns);
         Set<String> names = hasAstropyMetadata ? Set.copyOf(fileNames) : Set.of();
@@ -35,14 +35,14 @@ final class AstropyMasks {
     }
 
     /** Returns the file's columns without the masks. */
-    List<ColumnSchema> getDataColumns() {
+    public List<ColumnSchema> getDataColumns() {
         return fileColumns.stream()
                 .filter(column -> !maskNames.contains(column.name()))
                 .toList();
     }
 
     /** Returns the columns to read from the file: {@code columns}, and then their masks. */
-    List<ColumnSchema> addMasks(List<ColumnSchema> columns) {
+    public List<ColumnSchema> addMasks(List<ColumnSchema> columns) {
         List<ColumnSchema> storedColumns = new ArrayList<>(columns);
         for (int column : findMaskedColumns(columns)) {
             storedColumns.add(fileColumns.get(fileNames.indexOf(getMaskName(columns.get(column)))));
@@ -51,7 +51,7 @@ final class AstropyMasks {
     }
 
     /** Returns a consumer of the columns of {@link #addMasks}, which passes {@code columns} to {@code consumer}. */
-    Consumer<Batch> createMaskingConsumer(List<ColumnSchema> columns, Consumer<Batch> consumer) {
+    public Consumer<Batch> createMaskingConsumer(List<ColumnSchema> columns, Consumer<Batch> consumer) {
         int[] maskedColumns = findMaskedColumns(columns);
         return batch -> {
             List<ColumnVector> vectors = new ArrayList<>(batch.columns().subList(0, columns.size()));

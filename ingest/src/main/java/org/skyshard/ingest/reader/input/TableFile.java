@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.input;
 
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
@@ -38,7 +38,7 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
         return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents));
     }
 
-    long getByteCount() throws IOException {
+    public long getByteCount() throws IOException {
         return contents == null ? Files.size(path) : contents.size();
     }
 
@@ -47,7 +47,7 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
     }
 
     /** Opens the contents, decompressed if the file is gzipped. The stream supports {@code mark}. */
-    InputStream openStream() throws IOException {
+    public InputStream openStream() throws IOException {
         boolean compressed = isCompressed();
         InputStream stream = openRawStream();
         try {
@@ -60,14 +60,14 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
     }
 
     /** Opens bytes {@code [startByte, endByte)} of an uncompressed file, or with {@code startByte} 0 of any file. */
-    InputStream openRange(long startByte, long endByte) throws IOException {
+    public InputStream openRange(long startByte, long endByte) throws IOException {
         InputStream stream = openStream();
         stream.skipNBytes(startByte);
         return ByteStreams.limit(stream, endByte - startByte);
     }
 
     /** Decodes UTF-8 text, or UTF-16 text after its byte order mark. Malformed bytes are an error. */
-    static Reader decodeText(InputStream bytes) throws IOException {
+    public static Reader decodeText(InputStream bytes) throws IOException {
         BOMInputStream stream = BOMInputStream.builder()
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -78,11 +78,11 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
                         .newDecoder());
     }
 
-    Reader openText() throws IOException {
+    public Reader openText() throws IOException {
         return decodeText(openStream());
     }
 
-    boolean isCompressed() throws IOException {
+    public boolean isCompressed() throws IOException {
         try (InputStream stream = openRawStream()) {
             return stream.read() == 0x1f && stream.read() == 0x8b;
         }

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.FilterInputStream;
@@ -7,12 +7,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * Cuts an uncompressed UTF-8 text file into splits while it is parsed. The stream notes where some lines start; such a
  * line starts a split only if the parser then reports a row on it, so a quoted line break is never cut.
  */
-final class CsvSplitter extends FilterInputStream {
+public final class CsvSplitter extends FilterInputStream {
     private record LineStart(long lineNumber, long offset) {}
 
     private final long splitBytes;
@@ -25,7 +28,7 @@ final class CsvSplitter extends FilterInputStream {
     private byte previousByte;
     private boolean isSplittable;
 
-    CsvSplitter(TableFile file, long splitBytes) throws IOException {
+    public CsvSplitter(TableFile file, long splitBytes) throws IOException {
         super(file.openStream());
         this.splitBytes = splitBytes;
         nextStartOffset = splitBytes;
@@ -53,7 +56,7 @@ final class CsvSplitter extends FilterInputStream {
     }
 
     /** Reports that the data row with this zero-based index starts on this line. */
-    void addRow(long row, long rowLineNumber) {
+    public void addRow(long row, long rowLineNumber) {
         while (!lineStarts.isEmpty() && lineStarts.getFirst().lineNumber() <= rowLineNumber) {
             LineStart start = lineStarts.removeFirst();
             if (start.lineNumber() == rowLineNumber && isSplittable) {
@@ -63,7 +66,7 @@ final class CsvSplitter extends FilterInputStream {
         }
     }
 
-    List<FileSplit> createSplits(long rowCount, boolean decimalComma, DateOrder dateOrder) {
+    public List<FileSplit> createSplits(long rowCount, boolean decimalComma, DateOrder dateOrder) {
         firstRows.add(rowCount);
         startBytes.add(Long.MAX_VALUE);
         return IntStream.range(0, firstRows.size() - 1)

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,7 +8,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.column.AstropyMasks;
+import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.YAMLException;
@@ -20,8 +22,8 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 
 /** The YAML comments of an ECSV file, and the row of names that follows them. */
-record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
-    static EcsvHeader readHeader(TableFile file) throws IOException {
+public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
+    public static EcsvHeader readHeader(TableFile file) throws IOException {
         StringBuilder yaml = new StringBuilder();
         try (BufferedReader text = new BufferedReader(file.openText())) {
             long lineNumber = 1;

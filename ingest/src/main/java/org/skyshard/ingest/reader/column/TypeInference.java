@@ -1,14 +1,15 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.input.DateOrder;
 
 /** The type of one column of a text file, both if its numbers have a decimal point and if they have a decimal comma. */
-final class TypeInference {
+public final class TypeInference {
     /** A number whose comma could be a decimal mark or a thousands separator. */
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
 
@@ -34,7 +35,7 @@ final class TypeInference {
     private boolean hasQuotedIdentifier;
     private boolean hasQuotedDate;
 
-    void add(long row, String field, boolean isQuoted) {
+    public void add(long row, String field, boolean isQuoted) {
         if (hasText && detector.isText()) {
             return;
         }
@@ -97,12 +98,12 @@ final class TypeInference {
     }
 
     /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
-    static boolean usesDecimalComma(List<TypeInference> columns) {
+    public static boolean usesDecimalComma(List<TypeInference> columns) {
         return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
                 && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE && column.hasDecimalPoint);
     }
 
-    static DateOrder findDateOrder(List<TypeInference> columns) {
+    public static DateOrder findDateOrder(List<TypeInference> columns) {
         return DateOrderInference.findOrder(columns.stream()
                 .filter(column -> column.pointType == DataType.TIMESTAMP)
                 .map(column -> column.dates)
@@ -110,13 +111,12 @@ final class TypeInference {
     }
 
     /** Returns the type of a column without values: a word such as None stays text unless it is among other values. */
-    DataType getFallbackType() {
+    public DataType getFallbackType() {
         return hasNullWord ? DataType.VARCHAR : DataType.DOUBLE;
     }
 
     /** Returns null if the column has only NULLs. */
-    @Nullable
-    DataType getType(boolean decimalComma, DateOrder dateOrder) {
+    public @Nullable DataType getType(boolean decimalComma, DateOrder dateOrder) {
         if (dateOrder == DateOrder.UNKNOWN && dates.getOrderDependentDate() != null) {
             return DataType.VARCHAR;
         }
@@ -133,8 +133,7 @@ final class TypeInference {
     }
 
     /** Returns the value that makes a column of measurements or dates VARCHAR, or null. */
-    @Nullable
-    MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder) {
+    public @Nullable MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder) {
         DataType type = getValueType(decimalComma);
         if (type == DataType.DOUBLE && !hasQuotedIdentifier) {
             return paddedInteger != null ? paddedInteger : longNumber;

@@ -1,10 +1,11 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.ingest.reader.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.input.DateOrder;
 
 /** The orders of day and month in which all numeric dates of one column are valid. */
 final class DateOrderInference {

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.Arrays;
 import java.util.List;
@@ -7,15 +7,17 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Turns the rows of a row-oriented file into batches. */
-final class RowCollector {
+public final class RowCollector {
     private final BatchBuilder builder;
     private final ValueConverter[] converters;
     private final Consumer<Batch> consumer;
     private long row;
 
-    RowCollector(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+    public RowCollector(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
         this.row = split.firstRow();
         this.builder = new BatchBuilder(ColumnTypes.getTypes(columns));
         this.converters = new ValueConverter[columns.size()];
@@ -23,11 +25,11 @@ final class RowCollector {
         Arrays.setAll(converters, index -> new ValueConverter(file, columns.get(index), builder.getColumn(index)));
     }
 
-    void append(int column, @Nullable Object value) {
+    public void append(int column, @Nullable Object value) {
         converters[column].append(value, row);
     }
 
-    void finishRow() {
+    public void finishRow() {
         row++;
         builder.commitRows(1);
         if (builder.getRowCount() == Batch.TARGET_ROW_COUNT) {
@@ -35,7 +37,7 @@ final class RowCollector {
         }
     }
 
-    void flush() {
+    public void flush() {
         if (builder.getRowCount() > 0) {
             consumer.accept(builder.build());
         }

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Finds the header of a text file with each delimiter, and selects the delimiter that explains the most rows. */
-final class CsvHeaderDetector {
+public final class CsvHeaderDetector {
     /**
      * @param matchingRowCount the sampled rows with as many fields as the header
      * @param problem why the file cannot be read with this header
@@ -61,7 +63,7 @@ final class CsvHeaderDetector {
                 !text.startsWith(" ") && text.lines().skip(1).limit(2).noneMatch(line -> line.startsWith("#"));
     }
 
-    static CsvHeader detectHeader(TableFile file) throws IOException {
+    public static CsvHeader detectHeader(TableFile file) throws IOException {
         LeadingComments comments = new LeadingComments();
         StringBuilder lines = new StringBuilder();
         long lineOffset = readSample(file, comments, lines);

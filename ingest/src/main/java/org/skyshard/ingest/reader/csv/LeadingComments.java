@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;

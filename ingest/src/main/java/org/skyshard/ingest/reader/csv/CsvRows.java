@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedReader;
@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.ingest.reader.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** The data rows of a delimited text file, without comments, empty rows and repetitions of the header. */
-final class CsvRows implements AutoCloseable {
+public final class CsvRows implements AutoCloseable {
     /** A last line that is appended to the text. The parser accepts an unclosed quote, which then consumes this line. */
     private static final String END_MARKER = "\uFFFF";
 
@@ -26,12 +28,12 @@ final class CsvRows implements AutoCloseable {
     private final Iterator<CsvRow> rows;
     private final List<String> names;
 
-    CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
+    public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
     }
 
     /** Takes ownership of {@code bytes}, which start either at the start of the file or at a data row. */
-    CsvRows(TableFile file, CsvHeader header, InputStream bytes, boolean isFileStart) throws IOException {
+    public CsvRows(TableFile file, CsvHeader header, InputStream bytes, boolean isFileStart) throws IOException {
         this.file = file;
         this.header = header;
         names = header.getColumnNames();
@@ -45,18 +47,17 @@ final class CsvRows implements AutoCloseable {
         rows = reader.iterator();
     }
 
-    List<String> getNames() {
+    public List<String> getNames() {
         return names;
     }
 
     /** Returns the line in the file, if the rows were read from its start. */
-    long getLineNumber(CsvRow row) {
+    public long getLineNumber(CsvRow row) {
         return header.lastLineNumber() + row.lineNumber();
     }
 
     /** Returns the next row, which has a field for each name, or null at the end. */
-    @Nullable
-    CsvRow readRow() {
+    public @Nullable CsvRow readRow() {
         while (rows.hasNext()) {
             CsvRow row = rows.next();
             List<String> fields = row.fields();

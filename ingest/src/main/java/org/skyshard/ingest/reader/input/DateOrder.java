@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.input;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,14 +11,14 @@ public enum DateOrder {
 
     private static final Pattern NUMERIC_DATE = Pattern.compile("(\\d\\d?)([/-])(\\d\\d?)\\2(\\d{4})(,? .*|)");
 
-    static boolean isNumericDate(String text) {
+    public static boolean isNumericDate(String text) {
         return !text.isEmpty()
                 && Character.isDigit(text.charAt(0))
                 && NUMERIC_DATE.matcher(text).matches();
     }
 
     /** Returns the text unchanged unless it is a numeric date that this order determines. */
-    String moveYearFirst(String text) {
+    public String moveYearFirst(String text) {
         Matcher date = NUMERIC_DATE.matcher(text);
         if (!date.matches() || this == UNKNOWN && Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3))) {
             return text;

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 /** What separates the fields of a text file. */
 enum Delimiter {

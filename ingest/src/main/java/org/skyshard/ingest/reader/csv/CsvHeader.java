@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
  */
-record CsvHeader(Delimiter delimiter, CsvRow names, List<String> units, long lastLineNumber, SkippedRows skippedRows) {
+public record CsvHeader(
+        Delimiter delimiter, CsvRow names, List<String> units, long lastLineNumber, SkippedRows skippedRows) {
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
         NONE,
@@ -32,7 +33,7 @@ record CsvHeader(Delimiter delimiter, CsvRow names, List<String> units, long las
                 .toList();
     }
 
-    String getUnit(int column) {
+    public String getUnit(int column) {
         return column < units.size() ? units.get(column) : "";
     }
 }

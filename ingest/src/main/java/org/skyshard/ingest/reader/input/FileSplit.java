@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.input;
 
 /**
  * Consecutive rows of a file that can be read without the others.
@@ -20,7 +20,7 @@ public record FileSplit(
 
     private static final int DECODED_VALUE_BYTES = 16;
 
-    static FileSplit createWholeFile(long rowCount) {
+    public static FileSplit createWholeFile(long rowCount) {
         return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
     }
 

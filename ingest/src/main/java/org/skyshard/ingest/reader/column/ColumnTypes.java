@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.List;
 import org.skyshard.common.DataType;

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.column;
 
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The text that an array cell becomes, such as {@code [1.0, null]}. A string is quoted only if it would be ambiguous. */
-record ArrayText(String text) {
+public record ArrayText(String text) {
     private static final Pattern ELEMENT = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|[^\\[\\],\\s][^\\[\\],]*");
     private static final Pattern AMBIGUOUS_STRING = Pattern.compile("^(null)?$|^\\s|\\s$|[\\[\\],\"]");
 
-    static ArrayText formatArray(int length, IntFunction<@Nullable Object> getElement) {
+    public static ArrayText formatArray(int length, IntFunction<@Nullable Object> getElement) {
         return new ArrayText(IntStream.range(0, length)
                 .mapToObj(index -> formatElement(getElement.apply(index)))
                 .collect(Collectors.joining(", ", "[", "]")));

@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.column.TextValues;
 
 /** The first rows of a text file, split by one candidate delimiter, without comments and empty rows. */
 final class CsvSample {

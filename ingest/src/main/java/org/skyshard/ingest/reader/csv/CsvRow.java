@@ -1,4 +1,4 @@
-package org.skyshard.ingest.reader;
+package org.skyshard.ingest.reader.csv;
 
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
-record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
+public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
     /** A lenient reader accepts stray quotes, which reading with the wrong delimiter produces. */
     static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter, boolean isLenient) {
         return CsvReader.builder()

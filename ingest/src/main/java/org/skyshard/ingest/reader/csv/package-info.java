@@ -1,0 +1,2 @@
+/** Tokenizes delimited text, and detects its delimiter and header. */
+package org.skyshard.ingest.reader.csv;
