@@ -248,7 +248,9 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private void finishChunk(OpenPartial partial, int chunk, VisitRun run) {
-        counters.chunkExecutions().increment();
+        if (partial.isActive() || run.executed) {
+            counters.chunkExecutions().increment();
+        }
         if (run.failure != null) {
             partial.chunks.remove(chunk);
             partial.invalid |= run.executed;
