@@ -159,7 +159,7 @@ public final class FaultCommand {
                 RepeatedWorkRun.Measurement measurement = run.measureScenario(scenario);
                 String violation = !measurement.answers().equals(baseline.answers())
                         ? "WRONG_ANSWER "
-                        : measurement.repeatedPercent() > measurement.getLimitPercent() ? "REPEATED_WORK " : "";
+                        : measurement.exceedsLimit() ? "REPEATED_WORK " : "";
                 violationCount += violation.isEmpty() ? 0 : 1;
                 System.out.println(violation + measurement);
             }

@@ -87,6 +87,12 @@ final class NodeDisks {
         }
     }
 
+    public static void flipMiddleBit(Path file) throws IOException {
+        byte[] contents = Files.readAllBytes(file);
+        contents[contents.length / 2] ^= 1;
+        Files.write(file, contents, StandardOpenOption.WRITE);
+    }
+
     /** Truncates, at a random length, the files that the operating system may not have written back. */
     static void truncateRecentFiles(Path directory, Random random) throws IOException {
         for (Path path : listFiles(directory)) {

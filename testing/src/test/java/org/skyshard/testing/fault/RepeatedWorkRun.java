@@ -1,8 +1,10 @@
 package org.skyshard.testing.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +13,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,8 +49,12 @@ final class RepeatedWorkRun implements AutoCloseable {
             "SELECT COUNT(*), SUM(d.psf_flux - s.mean) FROM detection d JOIN (SELECT visit_id, AVG(psf_flux) AS mean FROM detection GROUP BY visit_id) s ON d.visit_id = s.visit_id WHERE d.psf_flux > s.mean");
     private static final List<String> ONE_PASS_QUERIES = List.of(
             "SELECT MOD(detection_id, 100003) AS k, COUNT(*), SUM(psf_flux) FROM detection GROUP BY k",
-            "SELECT detection_id, visit_id, mjd, psf_flux FROM detection",
+            "SELECT detection_id, visit_id, mjd, psf_flux, FLOOR(RAND(7) * 1000) FROM detection",
             "SELECT COUNT(*), SUM(a.psf_flux), SUM(b.mjd) FROM detection a JOIN detection b ON a.detection_id = b.detection_id + 1");
+
+    /** The names of {@link #TWO_PASS_QUERIES} and then {@link #ONE_PASS_QUERIES}. */
+    private static final List<String> QUERY_KINDS =
+            List.of("sort", "median", "two-pass join", "aggregate", "extraction", "exchange join");
 
     enum Scenario {
         NONE,
@@ -65,35 +70,42 @@ final class RepeatedWorkRun implements AutoCloseable {
         CLUSTER_RESTART
     }
 
-    /** The percentages are of the last pass of all jobs. {@code victimPercent} is what the faulty worker had executed, in both passes, before the fault. */
+    /** In percent of the job's last pass. {@code victimPercent} is what the faulty worker had executed, in all passes, before the fault. */
+    record JobWork(String kind, double repeatedPercent, double victimPercent) {}
+
     record Measurement(
-            Scenario scenario,
-            double repeatedPercent,
-            double victimPercent,
-            long seconds,
-            List<Answer> answers,
-            Map<String, Long> jobCounters) {
-        double getLimitPercent() {
+            Scenario scenario, List<JobWork> jobs, long seconds, List<Answer> answers, Map<String, Long> jobCounters) {
+        private double getLimitPercent(JobWork job) {
             return scenario == Scenario.DESTROYED_WORKER
                             || scenario == Scenario.REPLACED_DISK
                             || scenario == Scenario.DAMAGED_PARTIALS
-                    ? victimPercent + 2
+                    ? job.victimPercent() + 2
                     : 5;
+        }
+
+        boolean exceedsLimit() {
+            return jobs.stream().anyMatch(job -> job.repeatedPercent() > getLimitPercent(job));
         }
 
         @Override
         public String toString() {
-            return "%s: repeated %.1f%% (limit %.1f%%) in %d s; %s"
-                    .formatted(scenario, repeatedPercent, getLimitPercent(), seconds, jobCounters);
+            return "%s in %d s: repeated %s; %s"
+                    .formatted(
+                            scenario,
+                            seconds,
+                            jobs.stream()
+                                    .map(job -> "%s %.1f%% (limit %.0f%%)"
+                                            .formatted(job.kind(), job.repeatedPercent(), getLimitPercent(job)))
+                                    .collect(Collectors.joining(", ")),
+                            jobCounters);
         }
     }
 
     private final ProcessCluster cluster;
     private final List<TapClient> clients;
     private final Duration outage;
-    private final Map<String, Long> executionsByWorker = new HashMap<>();
-    private long endedExecutionCount;
-    private final long expectedExecutionCount;
+    private final ExecutionLog executions;
+    private final List<Long> plannedCounts;
     private final long chunkCount;
     private final long lastPassExecutionCount;
 
@@ -101,7 +113,8 @@ final class RepeatedWorkRun implements AutoCloseable {
     RepeatedWorkRun(Path directory, long objectCount, long chunkBytes, Duration outage, Map<String, String> settings)
             throws IOException {
         this.outage = outage;
-        Map<String, String> allSettings = new HashMap<>(Map.of("planner.exchange_bytes", "1m", "repair.delay", "1h"));
+        Map<String, String> allSettings =
+                new HashMap<>(Map.of("planner.exchange_bytes", "1m", "repair.delay", "1h", "log.level", "debug"));
         allSettings.putAll(settings);
         cluster = ProcessCluster.startCluster(directory, 1, 2, WORKER_COUNT, allSettings);
         clients = List.of(new TapClient(cluster.getUrl(0)), new TapClient(cluster.getUrl(1)));
@@ -112,9 +125,10 @@ final class RepeatedWorkRun implements AutoCloseable {
         chunkCount = countPlannedChunks(ONE_PASS_QUERIES.get(1));
         lastPassExecutionCount = TWO_PASS_QUERIES.size() * chunkCount
                 + ONE_PASS_QUERIES.stream().mapToLong(this::countPlannedChunks).sum();
-        expectedExecutionCount = Stream.concat(TWO_PASS_QUERIES.stream(), ONE_PASS_QUERIES.stream())
-                .mapToLong(this::countPlannedChunks)
-                .sum();
+        plannedCounts = Stream.concat(TWO_PASS_QUERIES.stream(), ONE_PASS_QUERIES.stream())
+                .map(this::countPlannedChunks)
+                .toList();
+        executions = new ExecutionLog(cluster);
     }
 
     private long countPlannedChunks(String sql) {
@@ -133,15 +147,15 @@ final class RepeatedWorkRun implements AutoCloseable {
     /** Injects the faults one after another, from {@code position} in the last pass. A pause recurs only if it is the last fault. */
     Measurement measureFaults(double position, List<Scenario> faults) throws IOException {
         long startNanos = System.nanoTime();
-        long startCount = countExecutions();
+        long startCount = executions.countExecutions();
         String victimId = faults.getLast() == Scenario.DAMAGED_PARTIALS ? "worker-1" : "worker-0";
-        long victimStartCount = executionsByWorker.get(victimId);
-        long firstPassEnd = startCount + expectedExecutionCount - lastPassExecutionCount;
+        long firstPassEnd =
+                startCount + plannedCounts.stream().mapToLong(Long::longValue).sum() - lastPassExecutionCount;
         List<String> jobIds = new ArrayList<>(submitJobs(TWO_PASS_QUERIES));
-        waitUntil(() -> countExecutions() >= firstPassEnd);
+        waitUntil(() -> executions.countExecutions() >= firstPassEnd);
         jobIds.addAll(submitJobs(ONE_PASS_QUERIES));
-        waitUntil(() -> countExecutions() >= firstPassEnd + position * lastPassExecutionCount);
-        long victimCount = executionsByWorker.get(victimId) - victimStartCount;
+        waitUntil(() -> executions.countExecutions() >= firstPassEnd + position * lastPassExecutionCount);
+        Multiset<String> victimCounts = executions.countByQuery(victimId::equals);
         for (Scenario fault : faults) {
             injectFault(fault, () -> fault != faults.getLast() || haveEnded(jobIds));
         }
@@ -149,10 +163,21 @@ final class RepeatedWorkRun implements AutoCloseable {
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
         cluster.restartNodes();
         waitUntil(() -> readCounters().findValues("chunk_executions").size() == WORKER_COUNT);
+        Multiset<String> counts = executions.countByQuery(_ -> true);
+        List<JobWork> jobs = new ArrayList<>();
+        for (int index = 0; index < jobIds.size(); index++) {
+            double percentPerChunk = 100.0 / (index < TWO_PASS_QUERIES.size() ? chunkCount : plannedCounts.get(index));
+            long repeatedCount = counts.count(jobIds.get(index)) - plannedCounts.get(index);
+            clients.getLast().getJob(jobIds.get(index)).checkCompleted();
+            assertThat(repeatedCount).as("logged minus planned executions").isNotNegative();
+            jobs.add(new JobWork(
+                    QUERY_KINDS.get(index),
+                    percentPerChunk * repeatedCount,
+                    percentPerChunk * victimCounts.count(jobIds.get(index))));
+        }
         return new Measurement(
                 faults.getLast(),
-                100.0 * (countExecutions() - startCount - expectedExecutionCount) / lastPassExecutionCount,
-                100.0 * victimCount / lastPassExecutionCount,
+                jobs,
                 seconds,
                 jobIds.stream()
                         .map(id -> readAnswer(id, id.equals(jobIds.getFirst())))
@@ -164,7 +189,6 @@ final class RepeatedWorkRun implements AutoCloseable {
         switch (scenario) {
             case NONE -> {}
             case DESTROYED_WORKER, REPLACED_DISK -> {
-                endCounts(List.of("worker-0"));
                 cluster.wipeNode("worker-0");
                 if (scenario == Scenario.REPLACED_DISK) {
                     cluster.restartNodes();
@@ -179,7 +203,6 @@ final class RepeatedWorkRun implements AutoCloseable {
                 } while (!Concurrency.waitUntil(haveEnded, Duration.ofSeconds(19)));
             }
             case RESTARTED_WORKER -> {
-                endCounts(List.of("worker-0"));
                 cluster.killNodes("worker-0");
                 cluster.restartNodes();
             }
@@ -197,14 +220,12 @@ final class RepeatedWorkRun implements AutoCloseable {
             case ROLLING_RESTART -> {
                 for (NodeRole role : List.of(NodeRole.METADATA, NodeRole.WORKER, NodeRole.COORDINATOR)) {
                     for (String nodeId : cluster.listNodeIds(role)) {
-                        endCounts(List.of(nodeId));
                         cluster.stopNodes(nodeId);
                         cluster.restartNodes();
                     }
                 }
             }
             case CLUSTER_RESTART -> {
-                endCounts(cluster.listNodeIds(NodeRole.WORKER));
                 cluster.killAllNodes();
                 cluster.restartNodes();
             }
@@ -255,23 +276,6 @@ final class RepeatedWorkRun implements AutoCloseable {
 
     JsonNode readCounters() throws IOException {
         return RunRecord.JSON.readTree(clients.getLast().getText("/admin/counters"));
-    }
-
-    private long countExecutions() throws IOException {
-        readCounters()
-                .properties()
-                .forEach(node -> executionsByWorker.put(
-                        node.getKey(), node.getValue().path("chunk_executions").asLong()));
-        return endedExecutionCount
-                + executionsByWorker.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
-    }
-
-    /** Saves the counts of processes that are about to end. */
-    private void endCounts(List<String> nodeIds) throws IOException {
-        countExecutions();
-        nodeIds.forEach(id -> endedExecutionCount += Objects.requireNonNullElse(executionsByWorker.remove(id), 0L));
     }
 
     /** A coordinator answers UNAVAILABLE until it has reconnected to the quorum. */

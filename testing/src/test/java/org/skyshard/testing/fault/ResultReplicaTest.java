@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,10 +83,8 @@ class ResultReplicaTest {
             }
             assertThat(files).hasSize(30);
             byte[] contents = Files.readAllBytes(files.getFirst());
-            byte[] damagedContents = contents.clone();
-            damagedContents[contents.length / 2] ^= 1;
             for (Path file : files) {
-                Files.write(file, damagedContents, StandardOpenOption.WRITE);
+                NodeDisks.flipMiddleBit(file);
             }
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(files)
@@ -123,9 +120,7 @@ class ResultReplicaTest {
             String jobId = file.getParent().getParent().getFileName().toString();
             Path name = file.getParent().getParent().relativize(file);
             byte[] contents = Files.readAllBytes(file);
-            byte[] damagedContents = contents.clone();
-            damagedContents[contents.length / 2] ^= 1;
-            Files.write(file, damagedContents, StandardOpenOption.WRITE);
+            NodeDisks.flipMiddleBit(file);
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(listHolders(cluster, jobId, name, contents))
                             .hasSize(2));
@@ -161,9 +156,7 @@ class ResultReplicaTest {
             byte[] contents = Files.readAllBytes(file);
             assertThat(listHolders(cluster, jobId, name, contents)).hasSize(2);
 
-            byte[] damagedContents = contents.clone();
-            damagedContents[contents.length / 2] ^= 1;
-            Files.write(file, damagedContents);
+            NodeDisks.flipMiddleBit(file);
             await().atMost(TIMEOUT).until(() -> {
                 assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
                 return listHolders(cluster, jobId, name, contents).size() == 2;

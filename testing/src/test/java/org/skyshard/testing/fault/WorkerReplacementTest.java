@@ -1,20 +1,77 @@
 package org.skyshard.testing.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.testing.ProcessCluster;
 
-/** Adds a worker and drains another under the recorded load. No fault is declared, so no request may fail. */
 class WorkerReplacementTest {
     @TempDir
     Path directory;
 
+    /** The only other replicas are damaged without a change of size, and no scrub or query reads them. */
+    @Test
+    void deletesDrainedReplicasOnlyAfterAllOthersAreIntact() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(
+                        directory, 1, 1, 3, Map.of("repair.deletion_delay", "0s", "repair.bytes_per_second", "300k"));
+                ReleaseClient releases = new ReleaseClient(cluster.getUrl(0))) {
+            releases.generateRelease(
+                    GenerateRequest.createDefault("dr1", 1000, new LoadOptions(2, 300_000L, null)), _ -> {});
+            releases.publishRelease("dr1");
+            List<Path> roots = cluster.listNodeIds(NodeRole.WORKER).stream()
+                    .map(id -> cluster.getNode(id).getDataDirectory().resolve("files/releases"))
+                    .toList();
+            Map<Path, byte[]> contentsByName = new HashMap<>();
+            List<Path> damagedFiles = new ArrayList<>();
+            for (Path file : NodeDisks.listFiles(roots.getFirst())) {
+                // Every worker keeps the replicated table.
+                if (file.toString().endsWith(".parquet") && !file.toString().contains("/visit")) {
+                    Path name = roots.getFirst().relativize(file);
+                    contentsByName.put(name, Files.readAllBytes(file));
+                    if (Files.exists(roots.get(1).resolve(name))) {
+                        damagedFiles.add(roots.get(1).resolve(name));
+                        NodeDisks.flipMiddleBit(damagedFiles.getLast());
+                    }
+                }
+            }
+            assertThat(damagedFiles).isNotEmpty();
+            CompletableFuture<Void> deletion = CompletableFuture.runAsync(() -> await().atMost(Duration.ofMinutes(2))
+                    .pollInterval(Duration.ofMillis(10))
+                    .until(() -> {
+                        List<Path> deletedNames = contentsByName.keySet().stream()
+                                .filter(name -> !Files.exists(roots.getFirst().resolve(name)))
+                                .toList();
+                        for (Path root : roots.subList(1, 3)) {
+                            deletedNames.forEach(
+                                    name -> assertThat(root.resolve(name)).hasBinaryContent(contentsByName.get(name)));
+                        }
+                        return deletedNames.size() == contentsByName.size();
+                    }));
+            var _ = ProcessCluster.runCommand("cluster", "drain", "--dir=" + directory, "worker-0")
+                    .getSuccessfulOutput();
+            contentsByName.forEach(
+                    (name, contents) -> assertThat(roots.get(2).resolve(name)).hasBinaryContent(contents));
+            deletion.join();
+        }
+    }
+
+    /** No fault is declared, so no request of the recorded load may fail. */
     @Test
     void failsNoRequestWhileAWorkerIsAddedAndAnotherDrained() throws Exception {
         String clusterOption = "--dir=" + directory.resolve("cluster");

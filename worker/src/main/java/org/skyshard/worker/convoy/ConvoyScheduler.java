@@ -26,9 +26,13 @@ import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.Segment;
 import org.skyshard.worker.schedule.Step;
 import org.skyshard.worker.schedule.Visit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs all of a worker's scans: it enters their chunks in a {@link ScanSchedule}, and performs its steps. Thread-safe. */
 public final class ConvoyScheduler implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ConvoyScheduler.class);
+
     private final ScanStore store;
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
@@ -250,6 +254,10 @@ public final class ConvoyScheduler implements AutoCloseable {
     private void finishChunk(OpenPartial partial, int chunk, VisitRun run) {
         if (partial.isActive() || run.executed) {
             counters.chunkExecutions().increment();
+            LOG.debug(
+                    "query {} executed chunk {}",
+                    partial.task.running.getRequest().getQuery().getId(),
+                    chunk);
         }
         if (run.failure != null) {
             partial.chunks.remove(chunk);
