@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
-import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.storage.release.IdKeys;
 
 /** A hash of the exact values of a result that does not depend on the order of its rows. */

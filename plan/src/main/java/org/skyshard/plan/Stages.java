@@ -1,6 +1,7 @@
 package org.skyshard.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -62,5 +63,24 @@ public final class Stages {
                     case SORT -> !node.getSort().hasLimit() && node.getSort().getOffset() == 0;
                     default -> false;
                 });
+    }
+
+    /** Returns the stage's scan of a stored result; it has at most one. */
+    public static Optional<Scan> findResultScan(Stage stage) {
+        return stage.getKind() == Stage.Kind.PARTITIONS
+                ? streamScans(stage)
+                        .filter(scan -> scan.getSource() == Scan.Source.RESULT)
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    /** Returns the first row of a unit of a RESULT scan, or the scan's row count for {@code unit == unitCount}. */
+    public static long getFirstRow(Scan scan, int unit, int unitCount) {
+        return Math.multiplyExact(scan.getRowCount(), unit) / unitCount;
+    }
+
+    /** Returns true if the output has one partition for each chunk. */
+    public static boolean hasChunkOutput(Stage stage) {
+        return stage.getOutput().getKind() == StageOutput.Kind.CHUNK;
     }
 }

@@ -70,12 +70,18 @@ public final class PlanFormatter {
                         + ", sampled by stage " + output.getSampleStage();
             case CHUNK ->
                 "chunks of " + output.getRouting().getTable() + " by " + formatRouting(output.getRouting(), names);
+            case CHUNK_GROUP ->
+                output.getPartitionCount() + " groups of chunks of "
+                        + output.getRouting().getTable() + " by " + formatRouting(output.getRouting(), names);
             default -> isLast ? "result" : "gather";
         };
         lines.addFirst("Stage " + stageId + ": " + units + " -> " + destination);
     }
 
     private static String formatRouting(ChunkRouting routing, List<String> names) {
+        if (routing.hasChunkColumn()) {
+            return "chunk ID";
+        }
         ChunkRouting.Circle circle = routing.getCircle();
         return routing.hasCircle()
                 ? "circle(" + names.get(circle.getRa()) + ", " + names.get(circle.getDec()) + ", " + circle.getRadius()

@@ -14,6 +14,7 @@ import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.binding.BoundQuery;
 import org.skyshard.planner.binding.Field;
 import org.skyshard.planner.binding.QueryBinder;
@@ -26,6 +27,7 @@ import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.syntax.TableStatement;
 
 /** Turns ADQL text into a distributed plan. Thread-safe. */
 public final class Planner {
@@ -49,19 +51,20 @@ public final class Planner {
     public PlannedQuery plan(String sql, PlanningContext context) {
         QueryText text = new QueryText(sql);
         try {
+            TableChange tableChange = TableStatement.extractChange(text);
             ParsedStatement statement = parser.parse(text);
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
             Estimator estimator = new Estimator();
-            Relation relation = new Optimizer(estimator, options, binder.getOverlapDegrees(), context.getWorkerCount())
+            Relation relation = new Optimizer(estimator, options, binder.getChunkMaps(), context.getWorkerCount())
                     .optimize(query.relation(), query.getFieldColumns());
-            QueryPlan plan =
-                    new StagePlanner(estimator, options, context, binder.getOverlapDegrees()).createPlan(relation);
+            QueryPlan plan = new StagePlanner(estimator, options, context, binder.getChunkMaps()).createPlan(relation);
             return new PlannedQuery(
                     plan,
                     createResultColumns(query.fields()),
                     statement.mode(),
-                    Math.round(UnpartitionedWork.estimateRows(relation, estimator)));
+                    Math.round(UnpartitionedWork.estimateRows(relation, estimator)),
+                    tableChange);
         } catch (SqlErrors.TokenException e) {
             throw text.locateError(e);
         } catch (StackOverflowError e) {

@@ -86,6 +86,11 @@ public final class InMemoryRelease {
     }
 
     public PlanningContext createPlanningContext(int workerCount) {
+        return createPlanningContext(workerCount, false);
+    }
+
+    /** With {@code storesUploads}, the attached tables have the kind RESULT, as large personal tables do. */
+    public PlanningContext createPlanningContext(int workerCount, boolean storesUploads) {
         return new PlanningContext() {
             @Override
             public List<String> getReleaseNames() {
@@ -103,8 +108,10 @@ public final class InMemoryRelease {
             public List<AttachedTable> getAttachedTables(String schemaName) {
                 return getTables(TableKind.ATTACHED).stream()
                         .filter(table -> table.schema().name().startsWith(schemaName + "."))
-                        .map(table -> new AttachedTable(
-                                table.schema(), List.of(Batches.fromRows(table.getTypes(), table.rows()))))
+                        .map(table -> storesUploads
+                                ? convertToResult(table.schema())
+                                : new AttachedTable(
+                                        table.schema(), List.of(Batches.fromRows(table.getTypes(), table.rows()))))
                         .toList();
             }
 
@@ -118,6 +125,22 @@ public final class InMemoryRelease {
                 return 1;
             }
         };
+    }
+
+    private static AttachedTable convertToResult(TableSchema table) {
+        return new AttachedTable(
+                new TableSchema(
+                        table.name(),
+                        TableKind.RESULT,
+                        "",
+                        table.columns(),
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        "",
+                        table.rowCount(),
+                        table.statistics()),
+                List.of());
     }
 
     List<Chunk> getChunks() {

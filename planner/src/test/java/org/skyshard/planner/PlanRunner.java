@@ -81,7 +81,7 @@ public final class PlanRunner implements FragmentContext {
         checkPlacement(stage);
         List<List<Batch>> partitions = Stream.<List<Batch>>generate(ArrayList::new)
                 .limit(
-                        stage.getOutput().hasRouting()
+                        Stages.hasChunkOutput(stage)
                                 ? release.getChunks().size()
                                 : stage.getOutput().getPartitionCount())
                 .toList();
@@ -89,8 +89,8 @@ public final class PlanRunner implements FragmentContext {
         List<Integer> chunks = new ArrayList<>(
                 IntStream.range(0, release.getChunks().size()).boxed().toList());
         Collections.shuffle(chunks, random);
-        boolean isRouted = Stages.getInputStages(stage).stream()
-                .anyMatch(input -> plan.getStages(input).getOutput().hasRouting());
+        boolean isRouted =
+                Stages.getInputStages(stage).stream().anyMatch(input -> Stages.hasChunkOutput(plan.getStages(input)));
         for (List<Integer> task :
                 Lists.partition(chunks, isRouted ? 1 + random.nextInt(chunks.size()) : chunks.size())) {
             taskChunks = task;
@@ -120,14 +120,17 @@ public final class PlanRunner implements FragmentContext {
     }
 
     private void checkPlacement(Stage stage) {
-        if (Stages.hasScan(stage, Scan.Source.ATTACHED) || stage.getOutput().hasRouting()) {
+        if (Stages.hasScan(stage, Scan.Source.ATTACHED)
+                || (Stages.hasChunkOutput(stage)
+                        && !stage.getOutput().getRouting().hasChunkColumn())) {
             assertThat(stage.getKind()).isEqualTo(Stage.Kind.SINGLE);
             assertThat(Stages.hasScan(stage, Scan.Source.REPLICATED)).isFalse();
         }
         Stages.streamNodes(stage.getRoot())
                 .filter(PlanNode::hasStageInput)
                 .map(node -> plan.getStages(node.getStageInput().getStage()).getOutput())
-                .filter(output -> output.getKind() != StageOutput.Kind.GATHER && !output.hasRouting())
+                .filter(output ->
+                        output.getKind() != StageOutput.Kind.GATHER && output.getKind() != StageOutput.Kind.CHUNK)
                 .forEach(output -> assertThat(output.getPartitionCount()).isEqualTo(stage.getUnitCount()));
     }
 
@@ -176,7 +179,7 @@ public final class PlanRunner implements FragmentContext {
     @Override
     public boolean isGatherOutput(int stageId) {
         StageOutput output = plan.getStages(stageId).getOutput();
-        return output.getKind() == StageOutput.Kind.GATHER || output.hasRouting();
+        return output.getKind() == StageOutput.Kind.GATHER || output.getKind() == StageOutput.Kind.CHUNK;
     }
 
     @Override
@@ -213,14 +216,32 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public BatchSource openInput(int stageId, int partition) {
-        if (plan.getStages(stageId).getOutput().hasRouting()) {
+        if (Stages.hasChunkOutput(plan.getStages(stageId))) {
             return new RoutedRowSource(
                     BatchSource.of(taskChunks.stream()
                             .flatMap(chunk -> outputs.get(stageId).get(chunk).stream())
                             .toList()),
+                    taskChunks::contains,
                     _ -> {});
         }
         return BatchSource.of(outputs.get(stageId).get(partition));
+    }
+
+    @Override
+    public BatchSource openResultRows(int unit) {
+        InMemoryRelease.Table table = release.getTable(Stages.findResultScan(plan.getStages(outputs.size()))
+                .orElseThrow()
+                .getTable());
+        List<List<Object>> rows =
+                table.rows().subList((int) getFirstResultRow(unit), (int) getFirstResultRow(unit + 1));
+        return BatchSource.of(
+                Lists.transform(Lists.partition(rows, 7), part -> Batches.fromRows(table.getTypes(), part)));
+    }
+
+    @Override
+    public long getFirstResultRow(int unit) {
+        Stage stage = plan.getStages(outputs.size());
+        return Stages.getFirstRow(Stages.findResultScan(stage).orElseThrow(), unit, stage.getUnitCount());
     }
 
     @Override

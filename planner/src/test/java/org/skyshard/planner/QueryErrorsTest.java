@@ -23,7 +23,7 @@ class QueryErrorsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             `` | line 1, column 1: the query is empty
-            DROP TABLE object | line 1, column 1: syntax error: a query starts with SELECT
+            DELETE FROM object | line 1, column 1: syntax error: a query starts with SELECT
             SELECT FROM object | line 1, column 8: syntax error: unexpected "FROM"
             SELECT ra, FROM object | line 1, column 12: syntax error: unexpected "FROM"
             SELECT ra FROM object WHERE | syntax error: unexpected end of the query

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -69,13 +70,21 @@ class SqlSemanticsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("readCases")
     void matchesReference(String sql, String referenceSql) throws SQLException {
+        compareWithReference(sql, referenceSql, false);
+        if (sql.toUpperCase(Locale.ROOT).contains("TAP_UPLOAD")) {
+            compareWithReference(sql, referenceSql, true);
+        }
+    }
+
+    private static void compareWithReference(String sql, String referenceSql, boolean storesUploads)
+            throws SQLException {
         boolean ordered = sql.replaceAll("\\((?:[^()]|\\((?:[^()]|\\([^()]*\\))*\\))*\\)", "")
                 .contains("ORDER BY");
         for (var entry : REFERENCES.entrySet()) {
             List<List<Object>> expected = normalize(entry.getValue().execute(referenceSql), ordered);
             for (PlannerOptions options : OPTIONS) {
                 Supplier<QueryPlan> planning = () -> new Planner(options)
-                        .plan(sql, entry.getKey().createPlanningContext(2))
+                        .plan(sql, entry.getKey().createPlanningContext(2, storesUploads))
                         .plan();
                 QueryPlan plan = planning.get();
                 assertThat(planning.get()).as("a repeated planning").isEqualTo(plan);

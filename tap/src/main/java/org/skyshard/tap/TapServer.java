@@ -113,7 +113,7 @@ public final class TapServer implements AutoCloseable {
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
-        backend.getJobService().setByteQuotas(context.quotas()::getByteLimit);
+        backend.getJobService().setByteQuotas(context.quotas()::getByteLimit, context.quotas()::getTableByteLimit);
         backend.getJobService().setOutcomeListener(context.recorder()::recordJobOutcome);
         Router router = new Router(
                 authenticator,

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
@@ -23,6 +24,7 @@ import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.UserRole;
 
 /** Keeps jobs in memory. A started job ends at once, except that the query {@code hold} stays QUEUED. */
 final class FakeJobService implements JobService {
@@ -55,7 +57,13 @@ final class FakeJobService implements JobService {
     public void setOutcomeListener(Consumer<JobOutcome> listener) {}
 
     @Override
-    public void setByteQuotas(Function<String, OptionalLong> limitsByUser) {}
+    public void setByteQuotas(
+            Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser) {}
+
+    @Override
+    public List<TableSchema> listPersonalTables(String user, UserRole role) {
+        return List.of();
+    }
 
     @Override
     public void writeAttachment(String id, String name, byte[] data) {
@@ -69,7 +77,7 @@ final class FakeJobService implements JobService {
 
     @Override
     public synchronized JobStatus createJob(
-            String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
         Job job = new Job();
         job.user = user;
         job.creationTime = START_TIME.plusSeconds(++createdCount);

@@ -7,8 +7,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryResult;
-import org.skyshard.coordinator.api.RowRangeSource;
 
 /** A result in memory. Reading it fails after the last batch if {@code failing} is true. */
 record FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overflow, boolean failing)

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.TapSchemaTables;
 import org.skyshard.tap.http.Json;
 
@@ -21,8 +22,9 @@ class ServiceMetadataTest extends ServerFixture {
 
     @Test
     void publishesTheSameColumnsInVosiAndTapSchema() throws Exception {
-        AttachedTable columns =
-                TapSchemaTables.create(List.of(FakeBackend.RELEASE), "dr1").get(2);
+        AttachedTable columns = TapSchemaTables.create(
+                        PublishedSchema.describeReleases(List.of(FakeBackend.RELEASE), "dr1"))
+                .get(2);
         List<List<Object>> rows = SampleResults.getRows(columns.batches());
         assertThat(rows.stream()
                         .filter(row -> row.getFirst().equals("dr1.star"))

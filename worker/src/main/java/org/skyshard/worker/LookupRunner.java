@@ -87,7 +87,8 @@ final class LookupRunner implements ChunkTaskRunner {
             this.instance = instance;
             this.writer = writer;
             this.stage = task.getStage();
-            this.manifest = storage.getManifest(task.getRequest().getManifestHash());
+            this.manifest =
+                    storage.getManifest(task.getRequest(), task.getStage().getSliceTable());
             Stages.streamScans(stage)
                     .filter(source -> source.getSource() == Scan.Source.SLICE)
                     .forEach(source -> columnsByTable.merge(

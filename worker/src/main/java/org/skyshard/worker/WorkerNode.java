@@ -73,7 +73,11 @@ public final class WorkerNode implements AutoCloseable {
         if (!expensive) {
             task.stopOnSliceOverrun(() -> expensiveQueryIds.put(queryId, true));
         }
-        convoys.attach(task, fragment, storage.getManifest(task.getRequest().getManifestHash()), expensive);
+        convoys.attach(
+                task,
+                fragment,
+                storage.getManifest(task.getRequest(), task.getStage().getSliceTable()),
+                expensive);
     }
 
     public void start() {

@@ -1,6 +1,7 @@
 package org.skyshard.worker;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.skyshard.cluster.NodeRuntime;
@@ -14,23 +15,31 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
+import org.skyshard.executor.api.ChunkRouter;
+import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.storage.ChunkStore;
 import org.skyshard.storage.file.CorruptFileException;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
 import org.skyshard.storage.scan.ScanStore;
 
 /** A worker's access to its release files. A file that fails a read is reported for repair. Thread-safe. */
 final class WorkerStorage implements TableProvider, AutoCloseable {
+    /** Many units route at once, and their reads of the index compete with lookups. */
+    private static final int CONCURRENT_INDEX_REQUEST_COUNT = 2;
+
+    private final PeerIdLocator locator;
     private final WorkerReleases releases;
     private final ChunkStore store;
     private final Subscription invalidation;
     private final BackgroundTask bufferRelease;
 
     WorkerStorage(NodeRuntime runtime) {
+        this.locator = new PeerIdLocator(runtime);
         this.releases = runtime.getWorkerReleases();
         this.store = new ChunkStore(runtime.getFileStore()::resolvePath, readOptions(runtime.getConfiguration()));
         this.invalidation = releases.addInvalidationListener(store::evictFiles);
@@ -58,6 +67,23 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         return releases.getManifest(manifestHash);
     }
 
+    /** Returns the manifest through which the task reads the table. */
+    ReleaseManifest getManifest(TaskRequest request, String table) {
+        return getManifests(request).getManifest(table);
+    }
+
+    private QueryManifests getManifests(TaskRequest request) {
+        List<ReleaseManifest> manifests = new ArrayList<>();
+        manifests.add(getManifest(request.getManifestHash()));
+        request.getOtherManifestHashesList().forEach(hash -> manifests.add(getManifest(hash)));
+        return new QueryManifests(manifests);
+    }
+
+    @Override
+    public ChunkRouter getChunkRouter(TaskRequest request) {
+        return new ReleaseRouter(getManifests(request), locator, CONCURRENT_INDEX_REQUEST_COUNT);
+    }
+
     ChunkVisit openLookup(ReleaseManifest manifest, int chunk, LookupBudget budget) {
         return store.openLookup(manifest, chunk, budget);
     }
@@ -77,15 +103,12 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
 
     @Override
     public TableData getTable(TaskRequest request, String table) {
-        return store.openReplicatedTable(getManifest(request.getManifestHash()), table);
+        return store.openReplicatedTable(getManifest(request, table), table);
     }
 
     @Override
     public int getIdColumn(TaskRequest request, String table) {
-        return getManifest(request.getManifestHash())
-                .getSchema()
-                .getTable(table)
-                .idColumn();
+        return getManifest(request, table).getSchema().getTable(table).idColumn();
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class CatalogFiles {
         return unitBytesByManifest.computeIfAbsent(loadManifest(release), CatalogFiles::computeUnitBytes);
     }
 
-    Placement loadPlacement(FileReferenceMessage reference) {
+    public Placement loadPlacement(FileReferenceMessage reference) {
         return loadOnce(placementsByName, reference.getName(), () -> {
             Placement placement = Placement.parseBytes(readFile(reference));
             if (reference.getName().endsWith(INTERMEDIATE_SUFFIX)

@@ -43,9 +43,30 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                 .toList();
     }
 
-    /** Returns a builder in which {@code release} replaces the release of the same name, if any. */
+    /** Returns the catalogs that are stored with the chunks of {@code parent}. */
+    List<ReleaseRecord> listDependents(ReleaseRecord parent) {
+        return listCompleteReleases().stream()
+                .filter(release ->
+                        parent.hasManifest() && release.getParentHash().equals(parent.getManifestHash()))
+                .toList();
+    }
+
+    /**
+     * Returns a builder in which {@code release} replaces the release of the same name, if any, and in which every dependent
+     * catalog has its parent's placements.
+     */
     CatalogRecord.Builder putRelease(ReleaseRecord release) {
-        return removeRelease(release.getName()).addReleases(release);
+        CatalogRecord.Builder changed = removeRelease(release.getName()).addReleases(release);
+        CatalogSnapshot parents = new CatalogSnapshot(changed.build(), version);
+        for (ReleaseRecord.Builder dependent : changed.getReleasesBuilderList()) {
+            parents.findByHash(dependent.getParentHash()).ifPresent(parent -> {
+                dependent.setPlacement(parent.getPlacement()).clearTargetPlacement();
+                if (parent.hasTargetPlacement()) {
+                    dependent.setTargetPlacement(parent.getTargetPlacement());
+                }
+            });
+        }
+        return changed;
     }
 
     CatalogRecord.Builder removeRelease(String name) {

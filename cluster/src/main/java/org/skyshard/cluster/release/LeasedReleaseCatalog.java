@@ -99,6 +99,15 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public PinnedRelease pinStagedRelease(String name) {
+        refreshIfConnected();
+        return lease.addPin(snapshot -> snapshot.findByName(name)
+                        .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.STAGED))
+                .map(this::openPin)
+                .orElseGet(() -> pinRelease(name));
+    }
+
+    @Override
     public boolean isPinningBlocked(Duration timeout) {
         return !lease.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout);
     }
@@ -149,7 +158,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                         release.getReplicationFactor(),
                         release.getUnitCount(),
                         release.getTotalBytes(),
-                        Instant.ofEpochMilli(release.getStagedAtMillis())))
+                        Instant.ofEpochMilli(release.getStagedAtMillis()),
+                        release.getExternal()))
                 .sorted(Comparator.comparing(ReleaseStatus::name))
                 .toList();
     }

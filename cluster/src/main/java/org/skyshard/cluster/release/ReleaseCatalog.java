@@ -21,6 +21,9 @@ public interface ReleaseCatalog {
      */
     PinnedRelease pinRelease(@Nullable String name);
 
+    /** As {@link #pinRelease}, but the release may also be staged. */
+    PinnedRelease pinStagedRelease(String name);
+
     /** Returns whether pinning the current release needs the quorum, which has not answered for {@code timeout}. */
     boolean isPinningBlocked(Duration timeout);
 
@@ -67,7 +70,7 @@ public interface ReleaseCatalog {
      */
     void stageRelease(ReleaseManifest manifest, Placement placement);
 
-    /** Makes a release current. On return, no coordinator defaults to the previous one. Idempotent. */
+    /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);
 
     /**
@@ -75,6 +78,7 @@ public interface ReleaseCatalog {
      * Dropping the current release leaves the cluster without one.
      *
      * @return whether the release was deleted within {@code timeout}, so that its name is free
+     * @throws SkyshardException CONFLICT while a catalog has value-added tables of the release
      */
     boolean dropRelease(String name, Duration timeout);
 

@@ -93,6 +93,8 @@ final class ReleaseStager {
                 .setDirectory(manifest.getDirectory())
                 .setManifestHash(manifest.getHash())
                 .setManifest(manifestReference)
+                .setExternal(manifest.getSchema().external())
+                .setParentHash(manifest.getParentHash())
                 .setPlacement(catalogFiles.writePlacement(manifest.getDirectory(), placement))
                 .setReplicationFactor(placement.getReplicationFactor())
                 .setUnitCount(manifest.getUnitCount())
@@ -164,6 +166,14 @@ final class ReleaseStager {
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.CONFLICT,
                         "the load of release " + manifest.getName() + " was dropped or completed by another command"));
+        if (!manifest.getParentHash().isEmpty()
+                && snapshot.findByHash(manifest.getParentHash())
+                        .filter(parent -> CatalogSnapshot.getState(parent) != ReleaseState.DROPPING)
+                        .isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "the parent release " + manifest.getSchema().parentRelease() + " was dropped during the load");
+        }
         return release.hasManifest();
     }
 

@@ -4,7 +4,7 @@ package org.skyshard.cluster.release;
 public enum ReleaseState {
     /** Being written, or interrupted and resumable. It has no manifest yet. */
     LOADING,
-    /** Complete and durable, but invisible to queries. */
+    /** Complete and durable, but visible only to the queries of operators. */
     STAGED,
     /** Queryable by name, and by default if it is the current release. */
     PUBLISHED,

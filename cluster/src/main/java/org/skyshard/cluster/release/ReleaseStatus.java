@@ -2,7 +2,7 @@ package org.skyshard.cluster.release;
 
 import java.time.Instant;
 
-/** One entry of the release catalog. {@code totalBytes} is the size before replication. */
+/** One entry of the release catalog. {@code totalBytes} is the size before replication, and {@code external} marks an external catalog. */
 public record ReleaseStatus(
         String name,
         String manifestHash,
@@ -11,4 +11,5 @@ public record ReleaseStatus(
         int replicationFactor,
         int unitCount,
         long totalBytes,
-        Instant stagedAt) {}
+        Instant stagedAt,
+        boolean external) {}

@@ -50,12 +50,29 @@ final class ReleaseTransitions {
                 throw new SkyshardException(
                         ErrorCode.CONFLICT, "release " + name + " cannot be published, because it is " + state);
             }
+            if (release.getExternal()) {
+                return publishCatalog(snapshot, release);
+            }
             return snapshot.catalog().getCurrentName().equals(name)
                     ? Optional.empty()
                     : Optional.of(snapshot.putRelease(changeState(release, ReleaseState.PUBLISHED))
                             .setCurrentName(name));
         });
         LOG.info("published release {}", name);
+    }
+
+    private static Optional<CatalogRecord.Builder> publishCatalog(CatalogSnapshot snapshot, ReleaseRecord catalog) {
+        snapshot.findByHash(catalog.getParentHash())
+                .filter(parent -> CatalogSnapshot.getState(parent) != ReleaseState.PUBLISHED)
+                .ifPresent(parent -> {
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT,
+                            "catalog " + catalog.getName() + " has value-added tables of release " + parent.getName()
+                                    + ", which is " + parent.getState() + "; publish that release first");
+                });
+        return CatalogSnapshot.getState(catalog) == ReleaseState.PUBLISHED
+                ? Optional.empty()
+                : Optional.of(snapshot.putRelease(changeState(catalog, ReleaseState.PUBLISHED)));
     }
 
     boolean dropRelease(String name, Duration timeout) {
@@ -111,6 +128,16 @@ final class ReleaseTransitions {
     }
 
     private static CatalogRecord.Builder markDropping(CatalogSnapshot snapshot, ReleaseRecord release) {
+        List<String> dependentNames = snapshot.listDependents(release).stream()
+                .filter(dependent -> CatalogSnapshot.getState(dependent) != ReleaseState.DROPPING)
+                .map(ReleaseRecord::getName)
+                .toList();
+        if (!dependentNames.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "release " + release.getName() + " is the parent of value-added tables; drop their catalogs first: "
+                            + String.join(", ", dependentNames));
+        }
         CatalogRecord.Builder catalog = snapshot.putRelease(changeState(release, ReleaseState.DROPPING));
         return catalog.getCurrentName().equals(release.getName()) ? catalog.clearCurrentName() : catalog;
     }
@@ -184,6 +211,9 @@ final class ReleaseTransitions {
      * coordinator's pin until it has committed a durable one.
      */
     private boolean deleteIfUnpinned(CatalogSnapshot snapshot, ReleaseRecord release) {
+        if (!snapshot.listDependents(release).isEmpty()) {
+            return false;
+        }
         String hash = release.getManifestHash();
         if (release.hasManifest()
                 && leases.listValidLeases().stream()

@@ -3,6 +3,7 @@ package org.skyshard.cluster.release;
 import com.google.common.collect.Maps;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.CopyPrioritizer;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaIndex;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaStatus;
@@ -29,6 +31,28 @@ final class ReplicaMonitor {
         ReplicaIndex getIndex(ReleaseRecord release) {
             return indexesByHash.computeIfAbsent(
                     release.getManifestHash(), _ -> new ReplicaIndex(release.getUnitCount(), selectReplicas(release)));
+        }
+
+        /**
+         * As {@link #getIndex}, but a worker outside the {@code current} placement has a unit only once it also has the unit's
+         * value-added files, so that they move together. Files of which no worker has a replica delay no move.
+         */
+        ReplicaIndex getJointIndex(ReleaseRecord release, List<ReleaseRecord> dependents, Placement current) {
+            if (dependents.isEmpty() || !release.hasTargetPlacement()) {
+                return getIndex(release);
+            }
+            Map<String, VerifiedReplicas> replicasByWorker = selectReplicas(release);
+            replicasByWorker.replaceAll((workerId, replicas) -> replicas.toBuilder()
+                    .clearAssignedUnits()
+                    .addAllAssignedUnits(replicas.getAssignedUnitsList().stream()
+                            .filter(unit -> current.isAssigned(unit, workerId)
+                                    || dependents.stream()
+                                            .map(this::getIndex)
+                                            .allMatch(index -> index.hasAssignedReplica(unit, workerId)
+                                                    || index.countHolders(unit) == 0))
+                            .toList())
+                    .build());
+            return new ReplicaIndex(release.getUnitCount(), replicasByWorker);
         }
 
         /** Returns the replicas of the release by worker ID, without the workers that have not loaded it. */

@@ -103,6 +103,11 @@ final class ReplicationManager {
         prioritizer = new CopyPrioritizer();
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             try {
+                if (!release.getParentHash().isEmpty()) {
+                    prioritizer.addRelease(
+                            release.getManifestHash(), catalogFiles.loadMoves(release), poll.getIndex(release));
+                    continue;
+                }
                 ReleasePlan plan = plansByHash.computeIfAbsent(
                         release.getManifestHash(),
                         _ -> new ReleasePlan(new MovePlanner(catalogFiles.loadUnitBytes(release), repairDelay)));
@@ -111,7 +116,16 @@ final class ReplicationManager {
                                 .anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
                 ReplicaIndex index = poll.getIndex(release);
                 ReplicaMoves moves = maintainRelease(
-                        release, plan, new MovePlanner.Inputs(index, receivers, drainingIds, rebalancingSuspended));
+                        release,
+                        plan,
+                        new MovePlanner.Inputs(
+                                poll.getJointIndex(
+                                        release,
+                                        snapshot.listDependents(release),
+                                        catalogFiles.loadPlacement(release.getPlacement())),
+                                receivers,
+                                drainingIds,
+                                rebalancingSuspended));
                 prioritizer.addRelease(release.getManifestHash(), moves, index);
             } catch (SkyshardException failure) {
                 LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());

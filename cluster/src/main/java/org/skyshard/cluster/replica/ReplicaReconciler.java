@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaStatus;
 import org.skyshard.cluster.proto.ReplicaStatusRequest;
@@ -99,10 +100,19 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
         if (cached != null) {
             return cached;
         }
-        return catalogFiles.loadManifest(snapshot.findByHash(manifestHash)
+        return catalogFiles.loadManifest(getRecord(manifestHash));
+    }
+
+    @Override
+    public Placement getPlacement(String manifestHash) {
+        return catalogFiles.loadPlacement(getRecord(manifestHash).getPlacement());
+    }
+
+    private ReleaseRecord getRecord(String manifestHash) {
+        return snapshot.findByHash(manifestHash)
                 .or(() -> store.readLatestCatalog().findByHash(manifestHash))
                 .orElseThrow(() -> new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "the release with manifest hash " + manifestHash + " was dropped")));
+                        ErrorCode.UNAVAILABLE, "the release with manifest hash " + manifestHash + " was dropped"));
     }
 
     @Override

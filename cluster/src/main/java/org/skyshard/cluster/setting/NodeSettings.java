@@ -125,6 +125,14 @@ public final class NodeSettings {
             BOTH,
             "6s",
             "The silence after which a node leaves the membership; 1s to 2m.");
+    public static final Setting<Long> MYDB_BYTES_PER_USER = defineSetting(
+            "mydb.bytes_per_user",
+            ofSizes(0),
+            COORDINATOR,
+            "10g",
+            "The size of one replica of a user's personal tables, unless the quota `max_table_bytes` is set.");
+    public static final Setting<Integer> MYDB_TABLES_PER_USER =
+            defineSetting("mydb.tables_per_user", ofIntegers(0), COORDINATOR, "200", "Personal tables of one user.");
     public static final Setting<Long> PLANNER_EXCHANGE_BYTES = defineSetting(
             "planner.exchange_bytes",
             ofSizes(1),

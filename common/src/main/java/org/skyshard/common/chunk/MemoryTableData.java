@@ -8,12 +8,17 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 
-/** A table held in memory, as a copy of some batches. */
+/** A table held in memory. */
 public final class MemoryTableData implements TableData {
     private final Batch rows;
 
+    /** Copies the batches. */
     public MemoryTableData(List<DataType> types, List<Batch> batches) {
-        rows = Batches.concatenate(types, batches);
+        this(Batches.concatenate(types, batches));
+    }
+
+    public MemoryTableData(Batch rows) {
+        this.rows = rows;
     }
 
     @Override

@@ -3,5 +3,5 @@ package org.skyshard.common.schema;
 import java.util.List;
 import org.skyshard.common.vector.Batch;
 
-/** An in-memory table of kind ATTACHED: an upload or a TAP_SCHEMA table. */
+/** A table outside the releases: one of kind ATTACHED with its rows, or one of kind RESULT without batches. */
 public record AttachedTable(TableSchema schema, List<Batch> batches) {}

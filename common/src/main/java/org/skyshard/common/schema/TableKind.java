@@ -9,5 +9,7 @@ public enum TableKind {
     /** Stored whole on every worker. */
     REPLICATED,
     /** Supplied with one query: an upload or a TAP_SCHEMA table. */
-    ATTACHED
+    ATTACHED,
+    /** The stored result of a job, such as a large personal table. Workers read it in ranges of rows. */
+    RESULT
 }

@@ -60,4 +60,13 @@ public record TableSchema(
     public String getSliceTable() {
         return kind == TableKind.CHILD ? parent : name;
     }
+
+    /** Returns the stored size of all columns of {@code selectedRowCount} average rows. */
+    public double estimateBytes(long selectedRowCount) {
+        return (double) statistics.stream()
+                        .mapToLong(ColumnStatistics::byteCount)
+                        .sum()
+                * selectedRowCount
+                / Math.max(1, rowCount);
+    }
 }

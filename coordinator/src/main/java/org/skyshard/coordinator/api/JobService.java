@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
 
 /**
  * Durable asynchronous queries, through any coordinator. Calls block, and each change is on a quorum when its call
@@ -18,7 +19,8 @@ import org.skyshard.common.schema.AttachedTable;
  */
 public interface JobService {
     /** Creates a job in phase PENDING or, if {@code start} is true, QUEUED. */
-    JobStatus createJob(String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start);
+    JobStatus createJob(
+            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start);
 
     /** Returns the status with every change that was acknowledged before this call. */
     JobStatus getJob(String jobId);
@@ -50,6 +52,9 @@ public interface JobService {
                 .toList();
     }
 
+    /** Returns the user's personal tables, with unqualified names. */
+    List<TableSchema> listPersonalTables(String user, UserRole role);
+
     /** Adds parameters and uploads to a PENDING job. */
     void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads);
 
@@ -74,8 +79,8 @@ public interface JobService {
     /** Returns the data of {@link #writeAttachment}, unless it is lost or unreachable. */
     Optional<byte[]> readAttachment(String jobId, String name);
 
-    /** Sets each user's limit on the bytes of stored results. A running job that exceeds it fails. */
-    void setByteQuotas(Function<String, OptionalLong> limitsByUser);
+    /** Sets each user's limits on the bytes of stored results and of personal tables. A running job that exceeds one fails. */
+    void setByteQuotas(Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser);
 
     /** Sets the listener, which must not block, for the jobs that this coordinator moves to a final phase. */
     void setOutcomeListener(Consumer<JobOutcome> listener);

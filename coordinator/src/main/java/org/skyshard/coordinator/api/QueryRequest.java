@@ -16,6 +16,7 @@ import org.skyshard.common.schema.AttachedTable;
  */
 public record QueryRequest(
         String user,
+        UserRole role,
         String sql,
         OptionalLong rowLimit,
         List<AttachedTable> uploads,
@@ -25,8 +26,19 @@ public record QueryRequest(
         QueryTrace trace) {
     public QueryRequest(
             String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
+        this(user, UserRole.USER, sql, rowLimit, uploads, defaultRelease);
+    }
+
+    public QueryRequest(
+            String user,
+            UserRole role,
+            String sql,
+            OptionalLong rowLimit,
+            List<AttachedTable> uploads,
+            String defaultRelease) {
         this(
                 user,
+                role,
                 sql,
                 rowLimit,
                 uploads,

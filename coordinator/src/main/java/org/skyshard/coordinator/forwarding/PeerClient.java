@@ -17,10 +17,10 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
-import org.skyshard.coordinator.api.RowRangeSource;
-import org.skyshard.coordinator.job.StoredTables;
+import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ForwardedQuery;
 import org.skyshard.coordinator.protocol.ForwardedRequest;
@@ -47,6 +47,7 @@ final class PeerClient {
                 .setUser(request.user())
                 .setSql(request.sql())
                 .setDefaultRelease(request.defaultRelease())
+                .setRole(request.role().name())
                 .addAllUploads(Lists.transform(request.uploads(), StoredTables::encodeTable));
         request.rowLimit().ifPresent(query::setRowLimit);
         return openResult(peer, ForwardedRequest.newBuilder().setQuery(query).build());

@@ -27,7 +27,8 @@ import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
-import org.skyshard.coordinator.job.StoredTables;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ConnectivityRequest;
 import org.skyshard.coordinator.protocol.ConnectivityResponse;
@@ -183,6 +184,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
     private static QueryRequest decodeQuery(ForwardedQuery query) {
         return new QueryRequest(
                 query.getUser(),
+                UserRole.parseName(query.getRole()),
                 query.getSql(),
                 query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
                 query.getUploadsList().stream().map(StoredTables::decodeTable).toList(),

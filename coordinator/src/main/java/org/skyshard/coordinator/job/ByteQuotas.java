@@ -5,6 +5,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -37,6 +39,7 @@ final class ByteQuotas {
         private final JobLease lease;
         private final String user;
         private final long rowLimit;
+        private final @Nullable LongConsumer tableQuota;
         private final RoaringBitmap countedUnits = new RoaringBitmap();
         private long byteCount;
         private long rowCount;
@@ -44,7 +47,9 @@ final class ByteQuotas {
         private Future<?> refresh = CompletableFuture.completedFuture(0);
         private long refreshDeadlineNanos = System.nanoTime();
 
-        JobUsage(JobLease lease, String user, long rowLimit) {
+        /** A non-null {@code tableQuota} checks the output's bytes instead of the quota on results. */
+        JobUsage(JobLease lease, String user, long rowLimit, @Nullable LongConsumer tableQuota) {
+            this.tableQuota = tableQuota;
             this.lease = lease;
             this.user = user;
             this.rowLimit = rowLimit;
@@ -52,7 +57,7 @@ final class ByteQuotas {
 
         /** Does not block. Repeated units, and rows beyond the row limit, are not counted. */
         void addPartial(Partial partial) {
-            if (limitsByUser.apply(user).isEmpty()) {
+            if (tableQuota == null && limitsByUser.apply(user).isEmpty()) {
                 return;
             }
             RoaringBitmap units = UnitSets.decode(partial.getUnits());
@@ -62,6 +67,10 @@ final class ByteQuotas {
             countedUnits.or(units);
             rowCount += partial.getRowCount();
             byteCount += partial.getByteCount();
+            if (tableQuota != null) {
+                tableQuota.accept(byteCount);
+                return;
+            }
             checkUsage(byteCount, otherJobsBytes);
             if (refresh.isDone() && System.nanoTime() - refreshDeadlineNanos >= 0) {
                 refreshDeadlineNanos = System.nanoTime() + USAGE_REFRESH_INTERVAL.toNanos();
@@ -73,7 +82,9 @@ final class ByteQuotas {
 
         /** Checks the complete result against the current size of the user's other jobs. */
         void checkResult(long resultBytes) {
-            if (limitsByUser.apply(user).isPresent()) {
+            if (tableQuota != null) {
+                tableQuota.accept(resultBytes);
+            } else if (limitsByUser.apply(user).isPresent()) {
                 checkUsage(resultBytes, exchangeUsage(resultBytes));
             }
         }

@@ -4,6 +4,7 @@ import java.util.concurrent.Semaphore;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
@@ -22,7 +23,8 @@ record JobContext(
         PartialFetcher fetcher,
         Semaphore checkpointPermits,
         UploadBudget uploadBudget,
-        ByteQuotas byteQuotas) {
+        ByteQuotas byteQuotas,
+        PersonalTables tables) {
     String getLocalOwnerName() {
         return runtime.getLocalNode().getProcessName();
     }

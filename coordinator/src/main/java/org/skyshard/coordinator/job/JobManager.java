@@ -22,12 +22,14 @@ import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobLister;
@@ -35,6 +37,11 @@ import org.skyshard.coordinator.job.store.JobStateReporter;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
+import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.coordinator.job.store.StoredTables;
+import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.table.PersonalTables;
+import org.skyshard.coordinator.job.table.SynchronousJobs;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
@@ -84,7 +91,8 @@ public final class JobManager implements JobService, AutoCloseable {
             PartialLeases leases,
             PartialFetcher fetcher) {
         Settings settings = runtime.getConfiguration().settings();
-        this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog());
+        TableDirectory directory = new TableDirectory(runtime.getMetadataStore(), settings);
+        this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog(), directory);
         this.files = new JobFiles(
                 runtime.getReplicatedFiles(), Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
         this.lister = new JobLister(runtime.getMetadataStore(), store);
@@ -100,7 +108,9 @@ public final class JobManager implements JobService, AutoCloseable {
                 fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
                 new UploadBudget(runtime.getConfiguration().memoryBytes() / 3),
-                new ByteQuotas(lister));
+                new ByteQuotas(lister),
+                new PersonalTables(runtime, store, files, directory, new SynchronousJobs(this)::runJob));
+        preparer.setUserTables(context.tables());
         this.retention = settings.getValue(NodeSettings.JOB_RETENTION);
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);
@@ -146,7 +156,7 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public JobStatus createJob(
-            String user, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
         long destructionMillis = context.clock().getLatestMillis() + retention.toMillis();
         long millis = context.clock().getMillis();
         String id = JobIds.createId(user, millis);
@@ -154,6 +164,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 .setFormatVersion(JobStore.FORMAT_VERSION)
                 .setId(id)
                 .setUser(user)
+                .setRole(role.name())
                 .setCreationTime(millis)
                 .setDestructionTime(destructionMillis);
         if (start) {
@@ -220,6 +231,11 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public List<JobStatus> listActiveJobs(String user) {
         return lister.listActiveJobs(user).stream().map(views::createStatus).toList();
+    }
+
+    @Override
+    public List<TableSchema> listPersonalTables(String user, UserRole role) {
+        return context.tables().listPersonalTables(user, role);
     }
 
     @Override
@@ -313,13 +329,16 @@ public final class JobManager implements JobService, AutoCloseable {
         if (record.getPhase() != JobRecord.Phase.COMPLETED) {
             throw createPhaseConflict(record, "read the result of");
         }
+        if (TableDirectory.holdsTable(record)) {
+            return PersonalTables.describeCreation(record);
+        }
         JobResult result = files.readResult(record);
         return new StreamedResult(
                 record.getRelease(),
                 StoredTables.decodeColumns(result.getColumnsList()),
                 record.getRowCount(),
                 result.getOverflow(),
-                (firstRow, rowCount) -> ResultReader.openRows(files, result, firstRow, rowCount),
+                (firstRow, rowCount) -> ResultBlocks.openRows(files, result, firstRow, rowCount),
                 () -> {});
     }
 
@@ -334,7 +353,9 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     @Override
-    public void setByteQuotas(Function<String, OptionalLong> limitsByUser) {
+    public void setByteQuotas(
+            Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser) {
+        context.tables().getDirectory().setByteLimits(tableLimitsByUser);
         context.byteQuotas().setLimits(limitsByUser);
     }
 

@@ -3,10 +3,14 @@ package org.skyshard.coordinator.job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -19,6 +23,7 @@ import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.TableChange;
 
 /**
  * Records one attempt of a job: its start, its checkpoints and its result. The start is committed while the query
@@ -32,6 +37,10 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final ProgressTracker tracker;
     private final ResultWriter resultWriter;
     private final ByteQuotas.JobUsage usage;
+
+    /** Null for a query. */
+    private final @Nullable TableChangeRun tableChange;
+
     /** Until admission, the commit that creates the record. */
     private CompletableFuture<JobRecord> startCommit;
 
@@ -48,12 +57,15 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         this.query = query;
         this.checkpointer = checkpointer;
         this.tracker = tracker;
+        TableChange change = query.tableChange();
+        this.tableChange = change == null ? null : new TableChangeRun(context, lease, query.user(), change);
         this.resultWriter = new ResultWriter(context, lease.key());
         this.usage = context.byteQuotas()
         .new JobUsage(
                 lease,
                 query.user(),
-                query.plan().hasResultLimit() ? query.plan().getResultLimit() : Long.MAX_VALUE);
+                query.plan().hasResultLimit() ? query.plan().getResultLimit() : Long.MAX_VALUE,
+                tableChange == null ? null : tableChange::checkQuota);
     }
 
     @Override
@@ -78,7 +90,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     }
 
     private void recordRelease(JobRecord.Builder record) {
-        record.setRelease(query.releaseName()).setManifestHash(query.getManifestHash());
+        PinnedVersions versions = query.sources().getVersions();
+        record.setRelease(query.releaseName())
+                .setManifestHash(versions.manifestHash())
+                .putAllCatalogHashes(versions.catalogHashes())
+                .putAllResultJobIds(versions.resultJobIds());
     }
 
     @Override
@@ -131,8 +147,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
-        Payload result = context.files().writePayload(lease.key().getId(), stored);
-        lease.updateRecord(record -> record.setPhase(JobRecord.Phase.COMPLETED)
+        Payload result = context.files().writeResult(lease.key().getId(), stored, tableChange != null);
+        Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(context.clock().getMillis())
                 .setResult(result)
                 .setByteCount(byteCount)
@@ -140,7 +156,12 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .setRowCount(output.rowCount())
                 .setRelease(query.releaseName())
                 .setUnitCount(progress.plannedUnitCount())
-                .putAllCounters(progress.counters()));
+                .putAllCounters(progress.counters());
+        if (tableChange == null) {
+            lease.updateRecord(completion);
+        } else {
+            tableChange.commitChange(stored, completion);
+        }
     }
 
     private JobRecord awaitStartCommit() {

@@ -12,15 +12,16 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.TapParameters;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.protocol.StoredTable;
 import org.skyshard.coordinator.query.PreparedQuery;
-import org.skyshard.coordinator.query.QueryPreparer.EarlierRelease;
 import org.skyshard.coordinator.query.QueryRegistry;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -158,13 +159,12 @@ final class JobRun implements Runnable {
 
     private void executeQuery(JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved)
             throws InterruptedException {
-        EarlierRelease earlierRelease = record.getManifestHash().isEmpty()
-                ? null
-                : new EarlierRelease(record.getRelease(), record.getManifestHash());
+
         long ageMillis = context.clock().getMillis() - record.getCreationTime();
         try (QueryRegistry.Registration registration =
                         context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
-                PreparedQuery planned = context.preparer().prepareQuery(request, record.getId(), earlierRelease)) {
+                PreparedQuery planned =
+                        context.preparer().prepareQuery(request, record.getId(), JobStore.getPins(record))) {
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
@@ -183,6 +183,7 @@ final class JobRun implements Runnable {
         Map<String, String> parameters = request.getParametersMap();
         return new QueryRequest(
                 record.getUser(),
+                UserRole.parseName(record.getRole()),
                 parameters.getOrDefault("QUERY", ""),
                 TapParameters.parseRowLimit(parameters),
                 request.getUploadsList().stream()

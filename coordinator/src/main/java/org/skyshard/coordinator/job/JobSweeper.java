@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,7 +21,10 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.Payload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -36,6 +40,7 @@ final class JobSweeper {
     private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
 
     private static final int LOADED_DIRECTORIES_PER_SWEEP = 10_000;
+    private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
     private static final int WARNINGS_PER_SWEEP = 10;
     /** Stands for the files of a job whose list of files cannot be read, and makes it under-replicated. */
     private static final List<FileReferenceMessage> UNKNOWN_FILES = List.of(FileReferenceMessage.getDefaultInstance());
@@ -238,14 +243,25 @@ final class JobSweeper {
         }
     }
 
+    /** A job's table outlasts it, and is maintained like a result that never expires. */
     void markDeleted(JobRecord.Builder record) {
+        if (TableDirectory.holdsTable(record.build())) {
+            record.setUnlisted(true)
+                    .setDestructionTime(NEVER_MILLIS)
+                    .setRequest(Payload.newBuilder().setInline(ByteString.EMPTY))
+                    .clearCounters();
+            return;
+        }
         record.setDeleted(true)
                 .setDestructionTime(context.clock().getMillis())
                 .setPhase(JobStore.isActive(record.build()) ? JobRecord.Phase.ABORTED : record.getPhase());
     }
 
-    /** Deletes the files of a job whose tombstone is committed, and then the tombstone. */
+    /** Deletes the files of a job whose tombstone is committed, and then the tombstone, unless a query still reads its result. */
     void removeJob(JobRecord tombstone) {
+        if (!new ResultPins(context.runtime().getMetadataStore()).deleteDirectory(tombstone.getId())) {
+            return;
+        }
         String directory = JobFiles.getDirectory(tombstone.getId());
         Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
         holderIds.addAll(tombstone.getFormerHolderIdsList());

@@ -1,7 +1,5 @@
 package org.skyshard.coordinator.query;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.Doubles;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,15 +36,9 @@ final class ChunkSelector {
     private static final int MAXIMUM_INSPECTED_CHUNK_COUNT = 256;
 
     private final IdLocator locator;
-    private final LoadingCache<ReleaseManifest, ChunkPruner> pruners =
-            Caffeine.newBuilder().weakKeys().maximumSize(16).build(ChunkPruner::new);
 
     ChunkSelector(IdLocator locator) {
         this.locator = locator;
-    }
-
-    ChunkPruner getPruner(ReleaseManifest manifest) {
-        return pruners.get(manifest);
     }
 
     Map<Integer, StageChunks> selectChunks(PreparedQuery query) throws InterruptedException {
@@ -54,7 +46,11 @@ final class ChunkSelector {
         for (int id = 0; id < query.plan().getStagesCount(); id++) {
             if (query.plan().getStages(id).getKind() == Stage.Kind.CHUNKS) {
                 chunksByStage.put(
-                        id, selectChunks(query.getPinnedRelease(), query.plan().getStages(id)));
+                        id,
+                        selectChunks(
+                                query.sources()
+                                        .getRelease(query.plan().getStages(id).getSliceTable()),
+                                query.plan().getStages(id)));
             }
         }
         return chunksByStage;
@@ -71,7 +67,7 @@ final class ChunkSelector {
                 .min(Comparator.comparingInt(constraint -> getIdList(constraint).getValuesCount()))
                 .orElse(null);
         if (shortestList == null) {
-            RoaringBitmap chunks = pruners.get(manifest).findChunks(stage.getSliceTable(), constraints);
+            RoaringBitmap chunks = ChunkPruner.getInstance(manifest).findChunks(stage.getSliceTable(), constraints);
             return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
         }
         long[] keys = RowConstraints.getKeys(getIdList(shortestList));
@@ -80,7 +76,7 @@ final class ChunkSelector {
         RoaringBitmap chunks = new RoaringBitmap();
         rowsByChunk.keySet().forEach(chunks::add);
         if (constraints.size() > 1) {
-            chunks.and(pruners.get(manifest).findChunks(stage.getSliceTable(), constraints));
+            chunks.and(ChunkPruner.getInstance(manifest).findChunks(stage.getSliceTable(), constraints));
         }
         return estimateCost(manifest, stage, chunks, rowsByChunk, keys.length);
     }

@@ -51,7 +51,11 @@ final class Explanation {
             StageChunks chunks = stageChunks.get(id);
             if (chunks != null) {
                 lines.add("  chunks=" + chunks.chunks().getCardinality() + " of "
-                        + query.getPinnedRelease().getManifest().getChunkCount() + ", estimated_rows="
+                        + query.sources()
+                                .getRelease(query.plan().getStages(id).getSliceTable())
+                                .getManifest()
+                                .getChunkCount()
+                        + ", estimated_rows="
                         + chunks.estimatedRowCount() + ", estimated_bytes=" + chunks.estimatedByteCount());
             }
             lines.addAll(measurements.apply(id));

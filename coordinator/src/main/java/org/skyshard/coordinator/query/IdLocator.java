@@ -31,6 +31,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.task.UnindexedIds;
 import org.skyshard.storage.release.RowLocation;
 
 /** The first hop of an ID lookup: asks the index shards' replicas, with hedging. A failure is never "no such ID". */
@@ -65,7 +66,8 @@ final class IdLocator {
 
     /** Returns the rows of the keys by chunk, with the key of each row. */
     Map<Integer, ChunkRows> locateKeys(PinnedRelease release, String table, long[] keys) throws InterruptedException {
-        return new Lookup(release, table, keys).execute();
+        return UnindexedIds.addLocations(
+                release.getManifest(), table, keys, new Lookup(release, table, keys).execute());
     }
 
     private final class Lookup {

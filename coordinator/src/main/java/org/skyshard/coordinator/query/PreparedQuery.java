@@ -1,24 +1,20 @@
 package org.skyshard.coordinator.query;
 
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.release.PinnedRelease;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
-import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.TableChange;
 
 /**
- * A planned query, which pins its release until it is closed.
+ * A planned query, which pins its sources until it is closed.
  *
  * @param plan with the request's row limit applied, plus one row to detect an overflow
- * @param release null if the query reads no table of a release
+ * @param tableChange null unless the statement is CREATE TABLE or DROP TABLE
  * @param releaseName the release that results name: the pinned one, or else the current one
  */
 public record PreparedQuery(
@@ -27,9 +23,9 @@ public record PreparedQuery(
         List<ColumnSchema> columns,
         PlannedQuery.Mode mode,
         OptionalLong rowLimit,
-        @Nullable PinnedRelease release,
+        QuerySources sources,
         String releaseName,
-        Map<String, AttachedTable> attachedTables,
+        @Nullable TableChange tableChange,
         long unpartitionedRowCount,
         RetryBudget retries)
         implements AutoCloseable {
@@ -40,35 +36,19 @@ public record PreparedQuery(
                 columns,
                 mode,
                 rowLimit,
-                release,
+                sources,
                 releaseName,
-                attachedTables,
+                tableChange,
                 unpartitionedRowCount,
                 retries);
     }
 
-    public String getManifestHash() {
-        return release == null ? "" : release.getManifest().getHash();
-    }
-
-    PinnedRelease getPinnedRelease() {
-        if (release == null) {
-            throw new SkyshardException(ErrorCode.INTERNAL, "the plan reads a release that it has not pinned");
-        }
-        return release;
-    }
-
     TableSchema getTable(String name) {
-        AttachedTable table = attachedTables.get(name);
-        return table != null
-                ? table.schema()
-                : getPinnedRelease().getManifest().getSchema().getTable(name);
+        return sources.getTable(name);
     }
 
     @Override
     public void close() {
-        if (release != null) {
-            release.close();
-        }
+        sources.close();
     }
 }

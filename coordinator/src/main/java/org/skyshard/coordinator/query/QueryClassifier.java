@@ -42,6 +42,11 @@ final class QueryClassifier {
                 rowCount += (double) chunks.estimatedRowCount();
                 byteCount += chunks.estimatedByteCount();
             }
+            Scan resultScan = Stages.findResultScan(stage).orElse(null);
+            if (resultScan != null) {
+                rowCount += (double) resultScan.getRowCount();
+                byteCount += Math.round(query.getTable(resultScan.getTable()).estimateBytes(resultScan.getRowCount()));
+            }
             rowCount += (double) Stages.streamScans(stage)
                     .filter(scan -> scan.getSource() == Scan.Source.ATTACHED)
                     .mapToLong(scan -> query.getTable(scan.getTable()).rowCount())

@@ -28,6 +28,7 @@ import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.task.TaskExecutor;
+import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.planner.api.PlannedQuery;
 
 /** Runs prepared queries on the calling thread: prunes, classifies, admits and drives them. Thread-safe. */
@@ -35,6 +36,7 @@ public final class QueryRunner {
     private static final long MINIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SCAN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
+    private static final int CONCURRENT_INDEX_REQUEST_COUNT = 16;
 
     private final NodeRuntime runtime;
     private final NodeHealth health;
@@ -90,9 +92,10 @@ public final class QueryRunner {
 
     /** A large cluster takes longer to restart, and its scans have more work to lose. */
     private SchedulerSettings getScanSettings(PreparedQuery query) {
-        int workerCount = query.getManifestHash().isEmpty()
-                ? 0
-                : query.getPinnedRelease().getPlacement().getWorkerIds().size();
+        int workerCount = query.sources().listReleases().stream()
+                .mapToInt(release -> release.getPlacement().getWorkerIds().size())
+                .max()
+                .orElse(0);
         Duration defaultGrace =
                 Comparators.max(settings.unavailableGrace(), SCAN_GRACE_PER_WORKER.multipliedBy(workerCount));
         return new SchedulerSettings(
@@ -128,10 +131,16 @@ public final class QueryRunner {
         }
         snapshot.getStagesList()
                 .forEach(stage -> stage.getPartialsList().forEach(partial -> leases.addPartial(key, partial)));
-        attachedTables.addQuery(key, query.attachedTables());
+        attachedTables.addQuery(key, query.sources().attachedTables);
         if (query.plan().getStagesList().stream()
                 .anyMatch(stage -> stage.getOutput().hasRouting())) {
-            attachedTables.addRouter(key, new ReleaseRouter(query.getPinnedRelease(), chunkSelector, bulkLocator));
+            attachedTables.addRouter(
+                    key,
+                    new ReleaseRouter(
+                            query.sources().getManifests(),
+                            (_, table, keys) ->
+                                    bulkLocator.locateKeys(query.sources().getRelease(table), table, keys),
+                            CONCURRENT_INDEX_REQUEST_COUNT));
         }
         try {
             return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);
@@ -239,10 +248,10 @@ public final class QueryRunner {
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),
-                    query.releaseName(),
-                    query.getManifestHash(),
                     stageChunks,
-                    new PlacedReplicas(query),
+                    query.plan().getStagesList().stream()
+                            .map(query.sources()::createStageSource)
+                            .toList(),
                     interactive);
             QueryExecution execution = new QueryExecution(
                     specification,

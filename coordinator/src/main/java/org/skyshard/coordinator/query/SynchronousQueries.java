@@ -12,11 +12,12 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.RowRangeSource;
+import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.QueryTrace;
-import org.skyshard.coordinator.api.RowRangeSource;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.partial.PartialFetcher;
@@ -86,8 +87,11 @@ public final class SynchronousQueries implements QueryService {
                 .setId(Long.toHexString(runtime.getLocalNode().incarnation()) + "-"
                         + Long.toHexString(random.nextLong()))
                 .build();
-        try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), null)) {
+        try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE)) {
             request.trace().endPhase(QueryTrace.Phase.PLANNING);
+            if (query.tableChange() != null) {
+                return preparer.getUserTables().executeTableChange(request);
+            }
             QueryRegistry.Registration registration =
                     runner.getRegistry().registerSynchronousQuery(key.getId(), request);
             QueryOutput output;
@@ -134,9 +138,10 @@ public final class SynchronousQueries implements QueryService {
     }
 
     private static void checkRelease(PreparedQuery query) {
-        PinnedRelease release = query.release();
-        if (release != null && release.isDeleted()) {
-            throw new ReleaseDeletedException(query.releaseName());
+        for (PinnedRelease release : query.sources().listReleases()) {
+            if (release.isDeleted()) {
+                throw new ReleaseDeletedException(release.getManifest().getName());
+            }
         }
     }
 

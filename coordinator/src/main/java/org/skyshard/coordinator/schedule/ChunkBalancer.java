@@ -33,10 +33,10 @@ final class ChunkBalancer {
         }
     }
 
-    void recordTransfer(RoaringBitmap chunks, String successorId) {
+    void recordTransfer(StageExecution stage, RoaringBitmap chunks, String successorId) {
         chunks.forEach((int chunk) -> environment
                 .getWorkerLoads()
-                .recordTransfer(query.manifestHash(), chunk, successorId, environment.getNanos()));
+                .recordTransfer(query.getSource(stage).getManifestHash(), chunk, successorId, environment.getNanos()));
     }
 
     /** Gives the workers that have returned their pending chunks back, since newer scans read those chunks there. */
@@ -48,7 +48,7 @@ final class ChunkBalancer {
             RoaringBitmap chunks = stage.failures.removeFailedUnits(
                     workerId, Objects.requireNonNull(stage.displacedChunks.remove(workerId)));
             YieldRequest request = YieldRequest.newBuilder()
-                    .setManifestHash(query.manifestHash())
+                    .setManifestHash(query.getSource(stage).getManifestHash())
                     .setChunks(UnitSets.encode(chunks))
                     .setForced(true)
                     .build();
@@ -62,8 +62,8 @@ final class ChunkBalancer {
     }
 
     private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {
-        RoaringBitmap heldChunks =
-                stage.failures.removeFailedUnits(workerId, query.replicas().getChunks(workerId));
+        RoaringBitmap heldChunks = stage.failures.removeFailedUnits(
+                workerId, query.getSource(stage).replicas().getChunks(workerId));
         List<String> peerIds = estimatePeerBacklogs(stage, heldChunks).entrySet().stream()
                 .filter(peer ->
                         !peer.getKey().equals(workerId) && Backlogs.justifiesTransfer(peer.getValue(), backlogNanos, 1))
@@ -75,7 +75,7 @@ final class ChunkBalancer {
             environment.requestYield(
                     peerIds,
                     YieldRequest.newBuilder()
-                            .setManifestHash(query.manifestHash())
+                            .setManifestHash(query.getSource(stage).getManifestHash())
                             .setSuccessorId(workerId)
                             .setSuccessorBacklogNanos(backlogNanos)
                             .setChunks(UnitSets.encode(heldChunks))
@@ -87,7 +87,8 @@ final class ChunkBalancer {
     private Map<String, Long> estimatePeerBacklogs(StageExecution stage, RoaringBitmap heldChunks) {
         long nanos = environment.getNanos();
         Map<String, Long> backlogs = new HashMap<>();
-        heldChunks.forEach((int chunk) -> query.replicas()
+        heldChunks.forEach((int chunk) -> query.getSource(stage)
+                .replicas()
                 .getWorkers(chunk)
                 .forEach(peerId -> backlogs.computeIfAbsent(
                         peerId, _ -> environment.getWorkerLoads().estimateBacklogNanos(peerId, nanos))));

@@ -236,7 +236,7 @@ public final class QueryExecution {
         } else if (!returned.getSuccessorId().isEmpty()) {
             dispatcher.transferChunks(task.stage, units, returned.getSuccessorId());
             if (returned.getLasting()) {
-                balancer.recordTransfer(units, returned.getSuccessorId());
+                balancer.recordTransfer(task.stage, units, returned.getSuccessorId());
             }
         }
     }

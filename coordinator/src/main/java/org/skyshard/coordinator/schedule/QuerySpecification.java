@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.plan.QueryPlan;
@@ -8,12 +10,33 @@ import org.skyshard.plan.QueryPlan;
  * What one execution runs.
  *
  * @param stageChunks by stage ID, for each stage of kind CHUNKS
+ * @param sources by stage ID
  */
 public record QuerySpecification(
         QueryKey key,
         QueryPlan plan,
-        String releaseName,
-        String manifestHash,
         Map<Integer, StageChunks> stageChunks,
-        ChunkReplicas replicas,
-        boolean interactive) {}
+        List<StageSource> sources,
+        boolean interactive) {
+    /** Describes a query that reads only one release. */
+    public QuerySpecification(
+            QueryKey key,
+            QueryPlan plan,
+            String releaseName,
+            String manifestHash,
+            Map<Integer, StageChunks> stageChunks,
+            ChunkReplicas replicas,
+            boolean interactive) {
+        this(
+                key,
+                plan,
+                stageChunks,
+                Collections.nCopies(
+                        plan.getStagesCount(), new StageSource(releaseName, List.of(manifestHash), replicas, null)),
+                interactive);
+    }
+
+    StageSource getSource(StageExecution stage) {
+        return sources.get(stage.id);
+    }
+}

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.util.concurrent.TimeUnit;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -43,7 +44,8 @@ record SchedulerContext(
         return TaskRequest.newBuilder()
                 .setPlanFormatVersion(query.plan().getFormatVersion())
                 .setQuery(query.key())
-                .setManifestHash(query.manifestHash())
+                .setManifestHash(query.getSource(stage).getManifestHash())
+                .addAllOtherManifestHashes(Iterables.skip(query.getSource(stage).manifestHashes(), 1))
                 .setStageId(stage.id)
                 .setInteractive(query.interactive());
     }

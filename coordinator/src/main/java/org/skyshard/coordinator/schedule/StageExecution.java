@@ -229,6 +229,25 @@ final class StageExecution {
         }
     }
 
+    /** Returns the most chunks whose routed rows, at their mean size, one task may hold in memory. Requires complete inputs. */
+    int getMaximumTaskChunkCount() {
+        double chunkCount = Integer.MAX_VALUE;
+        for (StageExecution input : inputs) {
+            if (input.stage.getOutput().hasConsumerTaskBytes() && input.rowCount > 0) {
+                List<Partial> output = input.getOutput();
+                double routedChunkCount = output.stream()
+                        .mapToInt(partial ->
+                                UnitSets.decode(partial.getRoutedChunks()).getCardinality())
+                        .sum();
+                long byteCount =
+                        output.stream().mapToLong(Partial::getByteCount).sum();
+                chunkCount = Math.min(
+                        chunkCount, routedChunkCount * input.stage.getOutput().getConsumerTaskBytes() / byteCount);
+            }
+        }
+        return (int) Math.max(1, chunkCount);
+    }
+
     List<HeldPartials> listHolders() {
         List<HeldPartials> holders = new ArrayList<>(partialsByHolder.values());
         holders.removeIf(held -> held.partialsByName.isEmpty());

@@ -72,6 +72,7 @@ final class TaskDispatcher {
             units = units.limit(stage.getLedger().getAcceptedCount() == 0 ? 1 : PROBED_CHUNK_COUNT);
         }
         Assignment assignment = assigner.assign(stage, units, _ -> true);
+        boolean deferred = deferRoutedChunks(stage, assignment.unitsByNode());
         startTasks(stage, assignment.unitsByNode());
         if (stage.isChunkStage() && !query.interactive()) {
             startTrials(stage, units);
@@ -80,7 +81,7 @@ final class TaskDispatcher {
         if (probing && blocked) {
             throw new DemotionException();
         }
-        stage.needsAssignment = probing || blocked;
+        stage.needsAssignment = probing || blocked || deferred;
         if (blocked && !stage.blocked) {
             stage.blockedNanos = environment.getNanos();
             stage.retryNanos = stage.blockedNanos;
@@ -90,6 +91,28 @@ final class TaskDispatcher {
         if (blocked) {
             checkGracePeriod(stage, assignment.unassignedUnits());
         }
+    }
+
+    /**
+     * Reduces an assignment so that each worker holds the routed rows of at most two bounded tasks, since a spilled join table
+     * would spill the scanned rows too. Returns true if chunks remain for later tasks.
+     */
+    private static boolean deferRoutedChunks(StageExecution stage, Map<String, RoaringBitmap> unitsByNode) {
+        int chunkLimit = stage.getMaximumTaskChunkCount();
+        if (chunkLimit >= stage.getLedger().getPlannedCount()) {
+            return false;
+        }
+        boolean deferred = false;
+        for (Map.Entry<String, RoaringBitmap> entry : unitsByNode.entrySet()) {
+            if (entry.getValue().getCardinality() > chunkLimit) {
+                boolean isBusy =
+                        stage.tasks.stream().anyMatch(task -> task.getNodeId().equals(entry.getKey()));
+                entry.setValue(entry.getValue().limit(isBusy ? 0 : chunkLimit));
+                deferred = true;
+            }
+        }
+        unitsByNode.values().removeIf(RoaringBitmap::isEmpty);
+        return deferred;
     }
 
     /** Gives each stalled worker a copy of one chunk's work, for which no query waits. */

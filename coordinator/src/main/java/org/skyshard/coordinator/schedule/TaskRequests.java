@@ -6,13 +6,16 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.Stages;
 
 /** Builds the requests of one round of assignments for a stage, from the frozen output of its inputs. */
 final class TaskRequests {
@@ -75,13 +78,16 @@ final class TaskRequests {
                 : RoaringBitmap.bitmapOf(
                         units.stream().map(unit -> unit / groupSize).toArray());
         for (StageExecution input : stage.inputs) {
-            boolean routed = input.stage.getOutput().hasRouting();
+            boolean routed = Stages.hasChunkOutput(input.stage);
             boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER && !routed;
             PartialList.Builder partials = PartialList.newBuilder()
                     .setPartitioned(partitioned)
                     .setRouted(routed)
                     .setGroupSize(input.stage.getOutput().getGroupSize());
             for (Partial partial : outputsByStage.computeIfAbsent(input.id, _ -> input.getOutput())) {
+                if (routed && !RoaringBitmap.intersects(UnitSets.decode(partial.getRoutedChunks()), units)) {
+                    continue;
+                }
                 partials.addPartials(
                         routed
                                 ? selectChunks(partial, units)
@@ -90,6 +96,10 @@ final class TaskRequests {
                                         : partial.getHolderId().isEmpty() ? partial : getHeader(partial));
             }
             request.putInputs(input.id, partials.build());
+        }
+        IntFunction<StoredRows> storedRows = query.getSource(stage).storedRows();
+        if (storedRows != null) {
+            units.forEach((int unit) -> request.putStoredRows(unit, storedRows.apply(unit)));
         }
         StageChunks chunks = query.stageChunks().get(stage.id);
         if (chunks != null && query.interactive() && !chunks.rowsByChunk().isEmpty()) {
@@ -105,9 +115,9 @@ final class TaskRequests {
 
     private Partial selectChunks(Partial partial, RoaringBitmap chunks) {
         RoaringBitmap routedChunks = RoaringBitmap.and(UnitSets.decode(partial.getRoutedChunks()), chunks);
-        return selectPartitions(partial, routedChunks).toBuilder()
-                .setRoutedChunks(UnitSets.encode(routedChunks))
-                .build();
+        Partial.Builder selected = selectPartitions(partial, routedChunks).toBuilder();
+        selected.getReplicasBuilderList().forEach(Partial.Builder::clearRoutedChunks);
+        return selected.setRoutedChunks(UnitSets.encode(routedChunks)).build();
     }
 
     private Partial getHeader(Partial partial) {

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stages;
 
 /** The failure of a query some of whose units could run nowhere for the whole grace period. */
 public final class UnavailableUnitsException extends SkyshardException {
@@ -22,14 +24,21 @@ public final class UnavailableUnitsException extends SkyshardException {
             return cause;
         }
         String suffix = cause == null ? "" : " (last error: " + cause.getMessage() + ")";
+        Scan resultScan = Stages.findResultScan(stage.stage).orElse(null);
+        if (resultScan != null) {
+            return new UnavailableUnitsException(
+                    ErrorCode.CHUNKS_UNAVAILABLE,
+                    "no worker can process row ranges " + formatUnits(units) + " of table " + resultScan.getTable()
+                            + suffix);
+        }
         if (!stage.isChunkStage()) {
             return new UnavailableUnitsException(
                     ErrorCode.UNAVAILABLE, "no worker is reachable to run stage " + stage.id + suffix);
         }
         return new UnavailableUnitsException(
                 ErrorCode.CHUNKS_UNAVAILABLE,
-                "release " + query.releaseName() + " has no reachable replica of chunks " + formatUnits(units)
-                        + suffix);
+                "release " + query.getSource(stage).releaseName() + " has no reachable replica of chunks "
+                        + formatUnits(units) + suffix);
     }
 
     static String formatUnits(RoaringBitmap units) {

@@ -3,10 +3,12 @@ package org.skyshard.coordinator.schedule;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -49,8 +51,11 @@ final class UnitAssigner {
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
                     ? findReplica(stage, unit, isAllowed)
-                    : findNode(
-                            stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, isAllowed);
+                    : findResultHolder(stage, unit, isAllowed);
+            if (node == null) {
+                node = findNode(
+                        stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, isAllowed);
+            }
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
         return new Assignment(unitsByNode, unassignedUnits);
@@ -58,14 +63,15 @@ final class UnitAssigner {
 
     /** Returns the chunks of the release of which the worker has a replica that has not failed this stage. */
     RoaringBitmap getUsableChunks(StageExecution stage, String workerId) {
-        return stage.failures.removeFailedUnits(workerId, query.replicas().getChunks(workerId));
+        return stage.failures.removeFailedUnits(
+                workerId, query.getSource(stage).replicas().getChunks(workerId));
     }
 
     private List<String> getCandidates(StageExecution stage) {
         String localId = environment.getLocalNodeId();
         boolean local = stage.stage.getKind() == Stage.Kind.SINGLE
                 && (Stages.hasScan(stage.stage, Scan.Source.ATTACHED)
-                        || stage.stage.getOutput().hasRouting()
+                        || Stages.hasChunkOutput(stage.stage)
                         || !Stages.hasScan(stage.stage, Scan.Source.REPLICATED)
                                 && !stage.failures.isExcluded(localId, 0)
                                 && getInputBytes(stage) <= MAXIMUM_LOCAL_INPUT_BYTES);
@@ -79,11 +85,21 @@ final class UnitAssigner {
                 .sum();
     }
 
+    /** Any worker can read a unit of a stored result, but a holder of its first block usually needs no network transfer. */
+    private @Nullable String findResultHolder(StageExecution stage, int unit, Predicate<String> isAllowed) {
+        IntFunction<StoredRows> storedRows = query.getSource(stage).storedRows();
+        List<StoredRows.Block> blocks =
+                storedRows == null ? List.of() : storedRows.apply(unit).getBlocksList();
+        return blocks.isEmpty() ? null : findNode(stage, unit, blocks.getFirst().getHolderIdsList(), unit, isAllowed);
+    }
+
     private @Nullable String findReplica(StageExecution stage, int chunk, Predicate<String> isAllowed) {
-        List<String> replicas = query.replicas().getWorkers(chunk);
+        List<String> replicas = query.getSource(stage).replicas().getWorkers(chunk);
         String successorId = query.interactive()
                 ? null
-                : environment.getWorkerLoads().findSuccessor(query.manifestHash(), chunk, environment.getNanos());
+                : environment
+                        .getWorkerLoads()
+                        .findSuccessor(query.getSource(stage).getManifestHash(), chunk, environment.getNanos());
         int offset = successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId));
         String node = findNode(stage, chunk, replicas, offset, isAllowed);
         if (node != null

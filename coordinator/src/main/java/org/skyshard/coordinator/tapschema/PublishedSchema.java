@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 
@@ -34,15 +35,35 @@ public record PublishedSchema(String name, String description, List<Table> table
                         formatIdentifier(release.name()),
                         release.name().equals(currentName)
                                 ? "The current release, to which unqualified table names refer"
-                                : "A published release",
+                                : release.external() ? "An external catalog" : "A published release",
                         release.tables().stream()
-                                .map(table -> describeTable(release, table))
+                                .map(table -> describeTable(
+                                        formatTableName(release.name(), release.getSimpleName(table.name())),
+                                        table,
+                                        listKeys(published, release, table)))
                                 .toList())));
         schemas.add(TapSchemaDefinition.SCHEMA);
         return schemas;
     }
 
-    private static Table describeTable(ReleaseSchema release, TableSchema table) {
+    /** Inserts the schema {@code mydb} before TAP_SCHEMA, unless it has no tables. */
+    public static List<PublishedSchema> addPersonalTables(List<PublishedSchema> schemas, List<TableSchema> tables) {
+        List<PublishedSchema> extended = new ArrayList<>(schemas);
+        if (!tables.isEmpty()) {
+            extended.add(
+                    schemas.size() - 1,
+                    new PublishedSchema(
+                            SchemaNames.MYDB,
+                            "Your personal tables",
+                            tables.stream()
+                                    .map(table -> describeTable(
+                                            formatTableName(SchemaNames.MYDB, table.name()), table, List.of()))
+                                    .toList()));
+        }
+        return extended;
+    }
+
+    private static Table describeTable(String name, TableSchema table, List<ForeignKey> keys) {
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             ColumnSchema column = table.columns().get(index);
@@ -53,16 +74,21 @@ public record PublishedSchema(String name, String description, List<Table> table
             columns.add(new Column(
                     formatColumnName(table, index), column, hasRole && table.kind() != TableKind.REPLICATED, false));
         }
-        List<ForeignKey> keys = new ArrayList<>();
-        if (table.kind() == TableKind.CHILD) {
-            TableSchema parent = release.getTable(table.parent());
-            keys.add(new ForeignKey(
-                    formatColumnName(table, table.idColumn()),
-                    formatTableName(release.name(), parent.name()),
-                    formatColumnName(parent, parent.idColumn())));
-        }
-        return new Table(
-                formatTableName(release.name(), table.name()), table.description(), table.rowCount(), columns, keys);
+        return new Table(name, table.description(), table.rowCount(), columns, keys);
+    }
+
+    private static List<ForeignKey> listKeys(List<ReleaseSchema> published, ReleaseSchema release, TableSchema table) {
+        String ownerName = release.isValueAdded(table) ? release.parentRelease() : release.name();
+        return published.stream()
+                .filter(owner -> table.kind() == TableKind.CHILD && owner.name().equals(ownerName))
+                .map(owner -> {
+                    TableSchema parent = owner.getTable(table.parent());
+                    return new ForeignKey(
+                            formatColumnName(table, table.idColumn()),
+                            formatTableName(owner.name(), owner.getSimpleName(parent.name())),
+                            formatColumnName(parent, parent.idColumn()));
+                })
+                .toList();
     }
 
     /** Returns a column's name in ADQL form, delimited also if another column's name differs only in case. */

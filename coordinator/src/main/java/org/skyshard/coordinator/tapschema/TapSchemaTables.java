@@ -3,9 +3,7 @@ package org.skyshard.coordinator.tapschema;
 import static com.google.common.base.Strings.emptyToNull;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
-import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.coordinator.tapschema.PublishedSchema.Column;
 import org.skyshard.coordinator.tapschema.PublishedSchema.ForeignKey;
@@ -22,9 +20,9 @@ public final class TapSchemaTables {
     private TapSchemaTables() {}
 
     /** Returns the five tables, with names such as {@code TAP_SCHEMA.columns}. */
-    public static List<AttachedTable> create(List<ReleaseSchema> published, @Nullable String currentName) {
+    public static List<AttachedTable> create(List<PublishedSchema> published) {
         TapSchemaTables rows = new TapSchemaTables();
-        PublishedSchema.describeReleases(published, currentName).forEach(rows::addSchema);
+        published.forEach(rows::addSchema);
         return List.of(
                 buildTable(TapSchemaDefinition.SCHEMAS, rows.schemas),
                 buildTable(TapSchemaDefinition.TABLES, rows.tables),

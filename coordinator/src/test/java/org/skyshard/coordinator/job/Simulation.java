@@ -70,7 +70,7 @@ final class Simulation {
 
     Simulation(long seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
-        store = new JobStore(new SimulatedMetadataStore(random), null);
+        store = new JobStore(new SimulatedMetadataStore(random), null, null);
         IntStream.range(0, 4 + random.nextInt(5))
                 .forEach(i -> workers.put("worker-" + i, new SimulatedWorker(this, "worker-" + i)));
         for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {

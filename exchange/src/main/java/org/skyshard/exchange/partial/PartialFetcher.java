@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
@@ -26,6 +27,7 @@ import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.executor.output.RoutedRowSource;
@@ -92,12 +94,28 @@ public final class PartialFetcher {
         }
     }
 
-    /** Returns the rows that the partial of a CHUNK output has for its {@code routed_chunks}. */
-    public BatchSource openRoutedInput(String queryId, Partial partial) {
-        List<Integer> chunks =
-                Ints.asList(UnitSets.decode(partial.getRoutedChunks()).toArray());
-        return new RoutedRowSource(
-                new PartialReader(openDirect(queryId, List.of(partial), chunks)), routedRowCount::add);
+    /** Returns the rows that the partials of a CHUNK output have for their {@code routed_chunks}. */
+    public BatchSource openRoutedInput(TaskRequest request, int stageId, RetryPolicy policy) {
+        String queryId = request.getQuery().getId();
+        List<Transfer> transfers = request.getInputsOrThrow(stageId).getPartialsList().stream()
+                .map(partial -> new Transfer(List.of(partial), partial))
+                .toList();
+        FrameStream frames = new TransferSequence(transfers, transfer -> {
+            List<Integer> chunks = Ints.asList(
+                    UnitSets.decode(transfer.contact().getRoutedChunks()).toArray());
+            return new ResumingFrames(
+                    transfer.partials(),
+                    openTransfer(queryId, transfer, chunks),
+                    partial -> openDirect(queryId, List.of(updateAddress(partial)), chunks),
+                    policy);
+        });
+        RoaringBitmap taskChunks = UnitSets.decode(request.getUnits());
+        return new RoutedRowSource(new PartialReader(frames), taskChunks::contains, routedRowCount::add);
+    }
+
+    /** Returns rows of a job's stored result. */
+    public BatchSource openStoredRows(StoredRows rows) {
+        return StoredRowReader.openRows(rows, runtime.getReplicatedFiles()::openRange);
     }
 
     FrameStream openDirect(String queryId, List<Partial> partials, List<Integer> partitions) {

@@ -52,8 +52,12 @@ public final class Partials {
         RoaringBitmap numbers = RoaringBitmap.or(getFileNumbers(first), getFileNumbers(second));
         RoaringBitmap units = RoaringBitmap.or(UnitSets.decode(first.getUnits()), UnitSets.decode(second.getUnits()));
         numbers.runOptimize();
-        return first.toBuilder()
-                .setFileNumbers(UnitSets.encode(numbers))
+        Partial.Builder merged = first.toBuilder();
+        if (!second.getRoutedChunks().isEmpty()) {
+            merged.setRoutedChunks(UnitSets.encode(RoaringBitmap.or(
+                    UnitSets.decode(first.getRoutedChunks()), UnitSets.decode(second.getRoutedChunks()))));
+        }
+        return merged.setFileNumbers(UnitSets.encode(numbers))
                 .setUnits(UnitSets.encode(units))
                 .setRowCount(first.getRowCount() + second.getRowCount())
                 .setByteCount(first.getByteCount() + second.getByteCount())

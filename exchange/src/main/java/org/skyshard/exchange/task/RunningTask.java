@@ -25,6 +25,7 @@ import org.skyshard.exchange.partial.RetryPolicy;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.api.ChunkRouter;
@@ -33,6 +34,7 @@ import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -157,7 +159,7 @@ public final class RunningTask implements FragmentContext {
         }
         Partial.Builder partial =
                 Partial.newBuilder().setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
-        if (stage.getOutput().hasRouting()) {
+        if (Stages.hasChunkOutput(stage)) {
             partial.setRoutedChunks(UnitSets.encode(writer.listPartitions()));
         }
         TaskEvent.Builder event = TaskEvent.newBuilder().setPartial(writer.seal(partial, limit));
@@ -367,12 +369,13 @@ public final class RunningTask implements FragmentContext {
 
     @Override
     public BatchSource openInput(int stageId, int partition) {
-        PartialList input = request.getInputsOrThrow(stageId);
-        if (input.getRouted() && input.getPartialsCount() > 0) {
-            return executor.getFetcher().openRoutedInput(request.getQuery().getId(), input.getPartials(0));
-        }
+
         // A thread of a convoy must not wait for a node.
         RetryPolicy policy = new RetryPolicy(scanning ? 0 : request.getInputTimeoutNanos(), this::checkCancelled);
+        PartialList input = request.getInputsOrThrow(stageId);
+        if (input.getRouted()) {
+            return executor.getFetcher().openRoutedInput(request, stageId, policy);
+        }
         return input.getGroupSize() > 1
                 ? Objects.requireNonNull(groupedInputs).openInput(stageId, partition, policy)
                 : executor.getFetcher().openInput(request, stageId, partition, policy);
@@ -383,6 +386,18 @@ public final class RunningTask implements FragmentContext {
         if (groupedInputs != null) {
             groupedInputs.finishUnit(unit);
         }
+    }
+
+    @Override
+    public BatchSource openResultRows(int unit) {
+        StoredRows rows = request.getStoredRowsOrThrow(unit);
+        rows.getBlocksList().forEach(block -> addBytesRead(block.getFrames().getByteCount()));
+        return executor.getFetcher().openStoredRows(rows);
+    }
+
+    @Override
+    public long getFirstResultRow(int unit) {
+        return Stages.getFirstRow(Stages.findResultScan(stage).orElseThrow(), unit, stage.getUnitCount());
     }
 
     @Override

@@ -15,8 +15,8 @@ public interface TableProvider {
     /** Receives each failure of a task, so that a damaged file can be repaired. */
     default void reportFailure(String manifestHash, SkyshardException failure) {}
 
-    /** Returns the router to the chunks of the task's release. Only the coordinator that owns the query has one. */
+    /** Returns the router to the chunks of the task's release and catalogs. */
     default ChunkRouter getChunkRouter(TaskRequest request) {
-        throw new UnsupportedOperationException("only the query's owner routes rows to chunks");
+        throw new UnsupportedOperationException("this node cannot route rows to chunks");
     }
 }

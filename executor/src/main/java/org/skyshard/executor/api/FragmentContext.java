@@ -1,5 +1,7 @@
 package org.skyshard.executor.api;
 
+import org.skyshard.common.vector.BatchSource;
+
 /** What compiling a stage needs to know about the rest of its plan and its release. Thread-safe. */
 public interface FragmentContext extends ExecutionContext {
     /** Returns true if all units read the same rows of the stage, whose output kind is then GATHER or CHUNK. */
@@ -8,7 +10,17 @@ public interface FragmentContext extends ExecutionContext {
     /** Returns the index of a partitioned table's ID column, or of a child table's parent ID column. */
     int getIdColumn(String table);
 
-    /** Returns the router for a stage with CHUNK output. */
+    /** Opens the rows of one unit of the stage's RESULT scan, with all columns of the table. */
+    default BatchSource openResultRows(int unit) {
+        throw new UnsupportedOperationException("this context has no stored results");
+    }
+
+    /** Returns the index in its table of the first row of {@link #openResultRows}. */
+    default long getFirstResultRow(int unit) {
+        throw new UnsupportedOperationException("this context has no stored results");
+    }
+
+    /** Returns the router for a stage with CHUNK or CHUNK_GROUP output. */
     default ChunkRouter getChunkRouter() {
         throw new UnsupportedOperationException("this context cannot route rows to chunks");
     }

@@ -129,6 +129,7 @@ public final class CompiledFragment implements Fragment {
             return context.isGatherOutput(node.getStageInput().getStage());
         }
         return !ViewPlan.isScan(node, Scan.Source.SLICE)
+                && !ViewPlan.isScan(node, Scan.Source.RESULT)
                 && !node.getValues().getUnitIndex()
                 && !ViewPlan.isScan(node, Scan.Source.CHUNK_WITH_OVERLAP)
                 && node.getInputsList().stream().allMatch(this::isSameForAllUnits);

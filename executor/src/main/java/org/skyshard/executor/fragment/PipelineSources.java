@@ -2,6 +2,7 @@ package org.skyshard.executor.fragment;
 
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.MemoryTableData;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
@@ -23,7 +24,9 @@ final class PipelineSources {
     static void runPipeline(Pipeline pipeline, FragmentContext context, int unit) {
         PlanNode source = pipeline.source();
         Operator head = pipeline.head();
-        if (source.hasScan()) {
+        if (ViewPlan.isScan(source, Scan.Source.RESULT)) {
+            pushResultRows(context, unit, head);
+        } else if (source.hasScan()) {
             pushTable(source.getScan(), context, head);
         } else {
             try (BatchSource batches = openBatches(source, context, unit)) {
@@ -33,12 +36,25 @@ final class PipelineSources {
         head.finishUnit();
     }
 
+    private static void pushResultRows(FragmentContext context, int unit, Operator head) {
+        try (BatchSource rows = context.openResultRows(unit)) {
+            long firstRow = context.getFirstResultRow(unit);
+            for (Batch batch; !head.isSatisfied() && (batch = rows.readBatch()) != null; firstRow += batch.rowCount()) {
+                pushRanges(
+                        new TableRowBatch(new MemoryTableData(batch), TableSchema.NO_COLUMN, firstRow), context, head);
+            }
+        }
+    }
+
     private static void pushTable(Scan scan, FragmentContext context, Operator head) {
         if (scan.getSource() != Scan.Source.REPLICATED && scan.getSource() != Scan.Source.ATTACHED) {
             throw new IllegalArgumentException("a " + scan.getSource() + " scan of " + scan.getTable()
                     + " is invalid at this position of the plan");
         }
-        TableRowBatch batch = new TableRowBatch(context.getTable(scan.getTable()), TableSchema.NO_COLUMN);
+        pushRanges(new TableRowBatch(context.getTable(scan.getTable()), TableSchema.NO_COLUMN), context, head);
+    }
+
+    private static void pushRanges(TableRowBatch batch, FragmentContext context, Operator head) {
         int rowCount = batch.getTableRowCount();
         for (int firstRow = 0; firstRow < rowCount && !head.isSatisfied(); firstRow += Batch.TARGET_ROW_COUNT) {
             context.checkCancelled();

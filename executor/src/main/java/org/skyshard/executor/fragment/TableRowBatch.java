@@ -33,6 +33,11 @@ public final class TableRowBatch implements RowBatch {
     private long decodeNanos;
 
     public TableRowBatch(TableData table, int idColumn) {
+        this(table, idColumn, 0);
+    }
+
+    TableRowBatch(TableData table, int idColumn, long firstRowId) {
+        this.firstRowId = firstRowId;
         this.table = table;
         this.idColumn = idColumn;
     }

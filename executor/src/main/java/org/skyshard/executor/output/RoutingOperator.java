@@ -1,14 +1,19 @@
 package org.skyshard.executor.output;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.OutputSink;
 import org.skyshard.executor.operator.Operator;
@@ -18,16 +23,21 @@ import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
 
 /**
- * The last operator of a stage with CHUNK output. It writes each row to the partitions of its chunks, with the row's
- * number as an additional last column, by which {@link RoutedRowSource} removes the copies.
+ * The last operator of a stage with CHUNK or CHUNK_GROUP output. It writes a copy of each row for each of its chunks, with
+ * an additional column by which {@link RoutedRowSource} removes the copies: the row's number in a single-unit stage, and
+ * otherwise the row's lower chunk IDs, which are the same in every rerun of a unit.
  */
 public final class RoutingOperator implements Operator {
     /** Rows are routed in large blocks, since each block writes a batch for each chunk and searches each ID index page. */
     private static final long MAXIMUM_BLOCK_BYTES = 64 << 20;
 
     private final ChunkRouting routing;
+    /** 0 for a CHUNK output. */
+    private final int groupCount;
+
     private final FragmentContext context;
     private final OutputSink sink;
     private final BatchBuilder block;
@@ -36,6 +46,7 @@ public final class RoutingOperator implements Operator {
 
     public RoutingOperator(Stage stage, FragmentContext context, OutputSink sink) {
         this.routing = stage.getOutput().getRouting();
+        this.groupCount = Stages.hasChunkOutput(stage) ? 0 : stage.getOutput().getPartitionCount();
         this.context = context;
         this.sink = sink;
         this.block = new BatchBuilder(PlanTypes.getOutputTypes(stage.getRoot()));
@@ -62,14 +73,15 @@ public final class RoutingOperator implements Operator {
         if (rows.rowCount() > 0) {
             // The chunk is in the high half of a route, and the row in the low half.
             LongArrayList routes = new LongArrayList(rows.rowCount());
-            context.getChunkRouter().routeRows(routing, rows, (row, chunk) -> {
+            ChunkRouter router = routing.hasChunkColumn() ? RoutingOperator::readRoutes : context.getChunkRouter();
+            router.routeRows(routing, rows, (row, chunk) -> {
                 if (routes.size() % Batch.TARGET_ROW_COUNT == 0) {
                     context.checkCancelled();
                 }
                 routes.add((long) chunk << Integer.SIZE | row);
             });
             Arrays.sort(routes.elements(), 0, routes.size());
-            writeRoutes(rows, routes);
+            writeRoutes(rows, routes, groupCount == 0 ? null : new LowerChunks(rows.rowCount(), routes));
             routedRowCount += rows.rowCount();
         }
         memory.close();
@@ -80,25 +92,58 @@ public final class RoutingOperator implements Operator {
         memory.close();
     }
 
-    private void writeRoutes(Batch rows, LongArrayList routes) {
-        int[] indexes = new int[Batch.TARGET_ROW_COUNT];
-        long[] rowNumbers = new long[indexes.length];
-        int position = 0;
-        while (position < routes.size()) {
-            context.checkCancelled();
-            long chunk = routes.getLong(position) >>> Integer.SIZE;
-            int count = 0;
-            while (count < indexes.length
-                    && position < routes.size()
-                    && routes.getLong(position) >>> Integer.SIZE == chunk) {
-                indexes[count] = (int) routes.getLong(position++);
-                rowNumbers[count] = routedRowCount + indexes[count];
-                count++;
-            }
-            List<ColumnVector> columns =
-                    new ArrayList<>(Batches.gather(rows, indexes, 0, count).columns());
-            columns.add(new LongColumn(rowNumbers, null));
-            sink.write((int) chunk, new Batch(count, columns));
+    private static void readRoutes(ChunkRouting routing, Batch rows, ChunkRouter.RouteConsumer routes) {
+        int[] chunks = ((IntColumn) rows.getColumn(routing.getChunkColumn())).values();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            routes.addRoute(row, chunks[row]);
         }
+    }
+
+    static int getChunk(long route) {
+        return (int) (route >>> Integer.SIZE);
+    }
+
+    private void writeRoutes(Batch rows, LongArrayList routes, @Nullable LowerChunks lowerChunks) {
+        Int2ObjectMap<LongArrayList> routesByPartition = new Int2ObjectLinkedOpenHashMap<>();
+        for (int index = 0; index < routes.size(); index++) {
+            long route = routes.getLong(index);
+            if (index == 0 || route != routes.getLong(index - 1)) {
+                int partition = groupCount == 0 ? getChunk(route) : getChunk(route) % groupCount;
+                routesByPartition
+                        .computeIfAbsent(partition, _ -> new LongArrayList())
+                        .add(route);
+            }
+        }
+        routesByPartition.forEach((partition, partitionRoutes) -> {
+            for (int start = 0; start < partitionRoutes.size(); start += Batch.TARGET_ROW_COUNT) {
+                context.checkCancelled();
+                long[] batchRoutes = Arrays.copyOfRange(
+                        partitionRoutes.elements(),
+                        start,
+                        Math.min(partitionRoutes.size(), start + Batch.TARGET_ROW_COUNT));
+                sink.write(partition, createCopies(rows, batchRoutes, lowerChunks));
+            }
+        });
+    }
+
+    private Batch createCopies(Batch rows, long[] routes, @Nullable LowerChunks lowerChunks) {
+        int[] indexes = new int[routes.length];
+        Arrays.setAll(indexes, index -> (int) routes[index]);
+        List<ColumnVector> columns =
+                new ArrayList<>(Batches.gather(rows, indexes, 0, indexes.length).columns());
+        if (lowerChunks != null) {
+            columns.add(lowerChunks.createColumn(routes));
+            columns.add(new IntColumn(
+                    Arrays.stream(routes).mapToInt(RoutingOperator::getChunk).toArray(), null));
+        } else if (routing.hasChunkColumn()) {
+            columns.removeLast();
+        } else {
+            columns.add(new LongColumn(
+                    Arrays.stream(indexes)
+                            .mapToLong(row -> routedRowCount + row)
+                            .toArray(),
+                    null));
+        }
+        return new Batch(routes.length, columns);
     }
 }

@@ -137,7 +137,7 @@ public final class ManifestParser {
         ManifestValue idColumn = switch (kind) {
             case PARTITIONED -> parseIdColumn(table);
             case CHILD -> table.getScalar("parent_id_column");
-            case REPLICATED, ATTACHED -> null;
+            case REPLICATED, ATTACHED, RESULT -> null;
         };
         boolean hasPosition = kind == TableKind.PARTITIONED
                 || table.findScalar("ra_column") != null

@@ -2,12 +2,15 @@ package org.skyshard.planner.api;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.SchemaNames;
 
 /** The tables and the cluster that one query is planned for. */
 public interface PlanningContext {
-    /** Returns the names of the published releases. */
+    /** Returns the names of the survey releases that the user may query. */
     List<String> getReleaseNames();
 
     /** Pins and returns a release, the current one for a null name. Throws if there is none. One call for each query. */
@@ -15,6 +18,30 @@ public interface PlanningContext {
 
     /** Returns the tables of schema TAP_SCHEMA or TAP_UPLOAD, with qualified names; empty for any other schema. */
     List<AttachedTable> getAttachedTables(String schemaName);
+
+    /** Returns the names of the external catalogs that the user may query. */
+    default List<String> getCatalogNames() {
+        return List.of();
+    }
+
+    /** Pins and returns one of {@link #getCatalogNames}. */
+    default ReleaseSchema pinCatalog(String name) {
+        throw new IllegalArgumentException("unknown catalog " + name);
+    }
+
+    /**
+     * Pins and returns a table of the user, with a qualified name. Throws INVALID_QUERY if there is none.
+     *
+     * @param schemaName {@link SchemaNames#MYDB} or {@link SchemaNames#MYJOBS}
+     */
+    default AttachedTable pinUserTable(String schemaName, String tableName) {
+        throw new SkyshardException(ErrorCode.INVALID_QUERY, "unknown table " + schemaName + "." + tableName);
+    }
+
+    /** Returns the heap size of the smallest worker. */
+    default long getWorkerMemoryBytes() {
+        return Long.MAX_VALUE;
+    }
 
     int getWorkerCount();
 

@@ -14,6 +14,7 @@ import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -50,9 +51,8 @@ public final class QueryBinder {
                 new Scope(null, List.of()));
     }
 
-    /** Returns the overlap margin of the release that the statement reads; 0 if it reads none. */
-    public double getOverlapDegrees() {
-        return tables.getOverlapDegrees();
+    public ChunkMaps getChunkMaps() {
+        return tables.getChunkMaps();
     }
 
     BoundQuery bindQuery(SqlNode node, Scope scope) {

@@ -3,6 +3,7 @@ package org.skyshard.planner.binding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,20 +23,26 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.syntax.SqlErrors;
 
-/** Resolves table names, and pins the one release that a statement reads. */
+/** Resolves table names, and pins the one release, the external catalogs and the user tables that a statement reads. */
 final class TableResolver {
-    private static final Set<String> ATTACHED_SCHEMAS = Set.of("TAP_SCHEMA", "TAP_UPLOAD");
+    private static final Set<String> ATTACHED_SCHEMAS = Set.of(SchemaNames.TAP_SCHEMA, SchemaNames.TAP_UPLOAD);
+    private static final Set<String> USER_SCHEMAS = Set.of(SchemaNames.MYDB, SchemaNames.MYJOBS);
 
     private final PlanningContext context;
     private final SqlNode statement;
+    private final ChunkMaps chunkMaps = new ChunkMaps();
+    private final Map<String, String> schemaNamesByTable = new HashMap<>();
     private @Nullable ReleaseSchema release;
 
     TableResolver(PlanningContext context, SqlNode statement) {
@@ -43,36 +50,56 @@ final class TableResolver {
         this.statement = statement;
     }
 
-    double getOverlapDegrees() {
-        return release == null ? 0 : release.overlapDegrees();
+    ChunkMaps getChunkMaps() {
+        return chunkMaps;
     }
 
     BoundQuery bindTable(SqlIdentifier name) {
         if (name.names.size() > 2) {
             throw SqlErrors.create(name, "unknown table " + name + "; a table name is TABLE or RELEASE.TABLE");
         }
-        String schemaName = name.isSimple() ? null : name.names.getFirst();
-        if (schemaName != null && ATTACHED_SCHEMAS.contains(schemaName.toUpperCase(Locale.ROOT))) {
-            String canonicalName = schemaName.toUpperCase(Locale.ROOT);
-            List<AttachedTable> tables = context.getAttachedTables(canonicalName);
-            List<String> names =
-                    tables.stream().map(table -> table.schema().name()).toList();
-            AttachedTable table =
-                    tables.get(findName(name, "table", canonicalName + "." + name.names.getLast(), names));
-            return createScan(table.schema(), List.of(canonicalName, name.names.getLast()), table.batches());
+        if (name.isSimple()) {
+            return bindStoredTable(name, pinRelease(name, null));
         }
-        ReleaseSchema pinned = pinRelease(name, schemaName);
-        List<String> names = pinned.tables().stream().map(TableSchema::name).toList();
-        TableSchema table = pinned.tables().get(findName(name, "table", name.names.getLast(), names));
-        return createScan(table, List.of(pinned.name(), table.name()), List.of());
+        String schemaName = name.names.getFirst();
+        if (ATTACHED_SCHEMAS.contains(schemaName.toUpperCase(Locale.ROOT))) {
+            return bindAttachedTable(name, schemaName.toUpperCase(Locale.ROOT));
+        }
+        List<String> releaseNames = context.getReleaseNames();
+        // A release that was loaded before the names of the user schemas were reserved takes precedence.
+        if (USER_SCHEMAS.contains(schemaName.toLowerCase(Locale.ROOT))
+                && releaseNames.stream().noneMatch(schemaName::equalsIgnoreCase)) {
+            String userSchema = schemaName.toLowerCase(Locale.ROOT);
+            AttachedTable table = context.pinUserTable(userSchema, name.names.getLast());
+            return createScan(name, table.schema(), List.of(userSchema, name.names.getLast()), table.batches());
+        }
+        List<String> names = Relations.concatenate(releaseNames, context.getCatalogNames());
+        int index = findName(name, "release", schemaName, names);
+        return bindStoredTable(
+                name,
+                index < releaseNames.size()
+                        ? pinRelease(name, names.get(index))
+                        : context.pinCatalog(names.get(index)));
     }
 
-    private ReleaseSchema pinRelease(SqlIdentifier table, @Nullable String schemaName) {
-        String releaseName = null;
-        if (schemaName != null) {
-            List<String> names = context.getReleaseNames();
-            releaseName = names.get(findName(table, "release", schemaName, names));
-        }
+    private BoundQuery bindAttachedTable(SqlIdentifier name, String schemaName) {
+        List<AttachedTable> tables = context.getAttachedTables(schemaName);
+        List<String> names = tables.stream().map(table -> table.schema().name()).toList();
+        AttachedTable table = tables.get(findName(name, "table", schemaName + "." + name.names.getLast(), names));
+        return createScan(name, table.schema(), List.of(schemaName, name.names.getLast()), table.batches());
+    }
+
+    private BoundQuery bindStoredTable(SqlIdentifier name, ReleaseSchema schema) {
+        List<String> names = schema.tables().stream()
+                .map(table -> schema.getSimpleName(table.name()))
+                .toList();
+        int index = findName(name, "table", name.names.getLast(), names);
+        TableSchema table = schema.tables().get(index);
+        chunkMaps.addTable(table, schema.isValueAdded(table) ? pinRelease(name, schema.parentRelease()) : schema);
+        return createScan(name, table, List.of(schema.name(), names.get(index)), List.of());
+    }
+
+    private ReleaseSchema pinRelease(SqlIdentifier table, @Nullable String releaseName) {
         ReleaseSchema pinned = release;
         if (pinned == null) {
             pinned = context.pinRelease(
@@ -83,7 +110,10 @@ final class TableResolver {
             throw SqlErrors.create(
                     table,
                     "a query cannot mix releases " + pinned.name() + " and " + releaseName
-                            + "; an unqualified table name belongs to the current release");
+                            + "; an unqualified table name belongs to the current release"
+                            + (releaseName.equalsIgnoreCase(table.names.getFirst())
+                                    ? ""
+                                    : ", and " + table + " is a value-added table of " + releaseName));
         }
         return pinned;
     }
@@ -134,7 +164,15 @@ final class TableResolver {
         return index;
     }
 
-    private static BoundQuery createScan(TableSchema table, List<String> qualifier, List<Batch> batches) {
+    private BoundQuery createScan(SqlIdentifier name, TableSchema table, List<String> qualifier, List<Batch> batches) {
+        // A plan identifies a table by its name, and that of a release's table may contain a dot.
+        String firstSchemaName = schemaNamesByTable.computeIfAbsent(table.name(), _ -> qualifier.getFirst());
+        if (!firstSchemaName.equals(qualifier.getFirst())) {
+            throw SqlErrors.create(
+                    name,
+                    "the table name " + table.name() + " is ambiguous between " + firstSchemaName + " and "
+                            + qualifier.getFirst());
+        }
         Map<Column, Integer> indexes =
                 LinkedHashMap.newLinkedHashMap(table.columns().size());
         List<Field> fields = new ArrayList<>(table.columns().size());

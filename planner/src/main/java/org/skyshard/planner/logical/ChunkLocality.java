@@ -32,22 +32,34 @@ public final class ChunkLocality {
 
     /** Returns true if the join equates the parent IDs of two chunk-local inputs. */
     public static boolean isParentKeyJoin(Relation.Join join, JoinCondition condition) {
-        return condition.keys().stream()
-                .anyMatch(
-                        key -> isLocalParentId(join.left(), key.left()) && isLocalParentId(join.right(), key.right()));
+        return condition.keys().stream().anyMatch(key -> {
+            ColumnOrigin left = findLocalOrigin(join.left(), key.left());
+            ColumnOrigin right = findLocalOrigin(join.right(), key.right());
+            return left != null
+                    && right != null
+                    && left.isParentId()
+                    && right.isParentId()
+                    && left.getTable().getSliceTable().equals(right.getTable().getSliceTable());
+        });
     }
 
     /** Returns true if the join pairs the positions of two partitioned tables within the overlap margin. */
-    public static boolean isOverlapJoin(Relation.Join join, JoinCondition condition, double overlapDegrees) {
+    public static boolean isOverlapJoin(Relation.Join join, JoinCondition condition, ChunkMaps chunkMaps) {
         DistanceCondition distance = condition.distance();
-        return distance != null
-                && isPartitioned(findLocalOrigin(join.left(), distance.first().ra()))
-                && isPartitioned(findLocalOrigin(join.right(), distance.second().ra()))
-                && condition.getMaximumRadius(join) <= overlapDegrees;
+        if (distance == null) {
+            return false;
+        }
+        ColumnOrigin left = findLocalOrigin(join.left(), distance.first().ra());
+        ColumnOrigin right = findLocalOrigin(join.right(), distance.second().ra());
+        return left != null
+                && right != null
+                && isPartitioned(left)
+                && isPartitioned(right)
+                && chunkMaps.hasOverlap(left.getTable(), right.getTable(), condition.getMaximumRadius(join));
     }
 
-    private static boolean isPartitioned(@Nullable ColumnOrigin origin) {
-        return origin != null && origin.getTable().kind() == TableKind.PARTITIONED;
+    private static boolean isPartitioned(ColumnOrigin origin) {
+        return origin.getTable().kind() == TableKind.PARTITIONED;
     }
 
     private static boolean isLocalPath(Relation relation, Relation.Scan scan) {

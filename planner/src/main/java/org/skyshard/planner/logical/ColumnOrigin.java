@@ -51,9 +51,9 @@ public record ColumnOrigin(Relation.Scan scan, int index) {
         return ChunkLocality.isChunked(getTable());
     }
 
-    /** Returns the statistics, or null for an attached table, whose statistics are not relied on. */
+    /** Returns the statistics, or null for a table outside the releases, whose statistics are not relied on. */
     public @Nullable ColumnStatistics getStatistics() {
-        return getTable().kind() == TableKind.ATTACHED
+        return getTable().kind() == TableKind.ATTACHED || getTable().kind() == TableKind.RESULT
                 ? null
                 : getTable().statistics().get(index);
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.TableKind;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
@@ -44,7 +45,7 @@ public record ValueRange(double minimum, double maximum) {
         return switch (relation) {
             case Relation.Scan scan -> {
                 ColumnOrigin origin = ColumnOrigin.find(scan, column);
-                if (origin == null) {
+                if (origin == null || origin.getTable().kind() == TableKind.RESULT) {
                     yield UNBOUNDED;
                 }
                 ColumnStatistics statistics = origin.getStatistics();

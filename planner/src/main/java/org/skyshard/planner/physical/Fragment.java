@@ -36,6 +36,11 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
         return new Fragment(node, columns, newDistribution);
     }
 
+    /** Returns this stage input with the columns that its exchange delivers. */
+    Fragment withColumns(List<Column> newColumns) {
+        return create(node.toBuilder().clearOutputTypes(), newColumns, distribution);
+    }
+
     boolean isSingle() {
         return distribution instanceof Distribution.Single;
     }

@@ -11,6 +11,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -36,18 +37,18 @@ final class JoinPlanner {
 
     private final Estimator estimator;
     private final StageGraph stages;
-    private final double overlapDegrees;
+    private final ChunkMaps chunkMaps;
 
-    JoinPlanner(Estimator estimator, StageGraph stages, double overlapDegrees) {
+    JoinPlanner(Estimator estimator, StageGraph stages, ChunkMaps chunkMaps) {
         this.estimator = estimator;
         this.stages = stages;
-        this.overlapDegrees = overlapDegrees;
+        this.chunkMaps = chunkMaps;
     }
 
     List<Fragment> planJoin(JoinInputs written, Set<Column> groupingKeys) {
         Fragment local = LocalJoins.joinOnParentKey(written, estimator);
         if (local == null) {
-            local = LocalJoins.joinThroughOverlap(written, overlapDegrees, groupingKeys);
+            local = LocalJoins.joinThroughOverlap(written, chunkMaps, groupingKeys);
         }
         if (local != null) {
             return List.of(local);
@@ -55,6 +56,10 @@ final class JoinPlanner {
         JoinInputs inputs = written.isInner() && prefersSwap(written) ? written.swap() : written;
         Relation.Join join = inputs.join();
         boolean byDistance = prefersDistance(inputs);
+        Fragment routed = joinByRouting(inputs, byDistance);
+        if (routed != null) {
+            return List.of(routed);
+        }
         boolean canBroadcast = join.type() != JoinType.FULL || isSingle(inputs.left());
         double bytes = estimator.estimateBytes(join.left()) + estimator.estimateBytes(join.right());
         if (!byDistance && prefersExchange(inputs)) {
@@ -145,10 +150,36 @@ final class JoinPlanner {
                 distribution = routed == null ? pruned : pruned.addConstraints(routed.constraints());
             }
             Fragment build = routed != null ? routed.build() : inlined ? gathered : stages.materialize(gathered);
-            return byDistance
-                    ? inputs.createNeighborJoin(probe, build, List.of(), distribution)
-                    : inputs.createHashJoin(probe, build, inputs.condition().keys(), false, distribution);
+            return createJoin(inputs, probe, build, byDistance, distribution);
         });
+    }
+
+    /** Returns null unless the smaller input is routed to the chunks of the larger one by the workers. */
+    private @Nullable Fragment joinByRouting(JoinInputs inputs, boolean byDistance) {
+        Relation.Join join = inputs.join();
+        Distribution.Chunked probe = JoinInputs.findChunked(inputs.left());
+        if (probe == null
+                || join.type() == JoinType.FULL
+                || (!inputs.isInner() && estimator.estimateRows(join.right()) > estimator.estimateRows(join.left()))) {
+            return null;
+        }
+        JoinRouting.Result routed = new JoinRouting(inputs, probe, stages, estimator)
+                .routeOnWorkers(chunkMaps, estimator.estimateBytes(join.right()));
+        return routed == null
+                ? null
+                : createJoin(
+                        inputs,
+                        inputs.left().getFirst(),
+                        routed.build(),
+                        byDistance,
+                        probe.addConstraints(routed.constraints()));
+    }
+
+    private static Fragment createJoin(
+            JoinInputs inputs, Fragment probe, Fragment build, boolean byDistance, Distribution distribution) {
+        return byDistance
+                ? inputs.createNeighborJoin(probe, build, List.of(), distribution)
+                : inputs.createHashJoin(probe, build, inputs.condition().keys(), false, distribution);
     }
 
     private Fragment joinByHash(JoinInputs inputs, int partitionCount) {

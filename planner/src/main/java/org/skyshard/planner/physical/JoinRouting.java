@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -30,6 +32,26 @@ final class JoinRouting {
     private static final double CHUNK_SQUARE_DEGREES = 0.2;
 
     private static final double MAXIMUM_ADDED_COPIES = 2_000_000;
+
+    /** A radius of half a degree. */
+    private static final double MAXIMUM_ADDED_COPIES_PER_ROW = 4;
+
+    /** {@code values} of the build side are an ID of {@code table}, or the center of a circle of {@code radius} degrees. */
+    private record Target(TableSchema table, List<Scalar> values, double radius) {
+        ChunkRouting createRouting(Fragment rows, Map<Scalar, Column> computed) {
+            ChunkRouting.Builder routing = ChunkRouting.newBuilder().setTable(table.name());
+            int firstColumn = rows.getIndex(values.getFirst(), computed);
+            if (values.size() == 1) {
+                routing.setIdColumn(firstColumn);
+            } else {
+                routing.getCircleBuilder()
+                        .setRa(firstColumn)
+                        .setDec(rows.getIndex(values.getLast(), computed))
+                        .setRadius(radius);
+            }
+            return routing.build();
+        }
+    }
 
     /** The build side, and the constraints that it puts on the probe side. */
     record Result(Fragment build, List<ScanConstraint> constraints) {}
@@ -56,8 +78,43 @@ final class JoinRouting {
         if (!isLargeClientTable && (isPruned || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
             return null;
         }
-        Result byId = routeById(build);
-        return byId != null ? byId : routeByPosition(build);
+        Target target = findTarget(MAXIMUM_ADDED_COPIES);
+        if (target == null) {
+            return null;
+        }
+        Map<Scalar, Column> computed = new HashMap<>();
+        Fragment rows = moveToCoordinator(build).compute(target.values(), computed);
+        ChunkRouting routing = target.createRouting(rows, computed);
+        return createResult(stages.partitionByChunk(rows, routing), build.columns(), routing);
+    }
+
+    /**
+     * Routes, on the workers, a large build side that comes from a stored result or from other chunks, so that the probe side
+     * is not exchanged. Returns null for any other build side, or if the join has no condition to route by.
+     */
+    @Nullable
+    Result routeOnWorkers(ChunkMaps chunkMaps, double buildBytes) {
+        if (rowCount <= MAXIMUM_COMPUTED_ROWS * stages.getOptions().getScale()) {
+            return null;
+        }
+        Target target = findTarget(rowCount * MAXIMUM_ADDED_COPIES_PER_ROW);
+        if (target == null || !chunkMaps.scansOtherStorage(inputs.join().right(), target.table())) {
+            return null;
+        }
+        Map<Scalar, Column> computed = new HashMap<>();
+        List<Fragment> branches =
+                StagePlanner.mapBranches(inputs.right(), branch -> branch.compute(target.values(), computed));
+        ChunkRouting routing = target.createRouting(branches.getFirst(), computed);
+        if (routing.hasIdColumn()
+                && branches.stream().anyMatch(branch -> branch.distribution() instanceof Distribution.Chunked)) {
+            // A thread of a convoy must not wait for the ID index.
+            Column id = branches.getFirst().columns().get(routing.getIdColumn());
+            branches = List.of(stages.partitionByHash(branches, List.of(id), stages.choosePartitionCount(buildBytes)));
+        }
+        return createResult(
+                stages.partitionByChunk(branches, routing, buildBytes),
+                inputs.right().getFirst().columns(),
+                routing);
     }
 
     private boolean isClientTable(Relation node) {
@@ -66,24 +123,13 @@ final class JoinRouting {
                 : node instanceof Relation.Scan scan && scan.table().kind() == TableKind.ATTACHED;
     }
 
-    private @Nullable Result routeById(Fragment build) {
+    private @Nullable Target findTarget(double maximumAddedCopies) {
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = probe.findSource(key.left());
             if (source != null && probe.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
-                Map<Scalar, Column> computed = new HashMap<>();
-                Fragment rows = moveToCoordinator(build).compute(List.of(key.right()), computed);
-                return createResult(
-                        build,
-                        rows,
-                        ChunkRouting.newBuilder()
-                                .setTable(source.table().name())
-                                .setIdColumn(rows.getIndex(key.right(), computed)));
+                return new Target(source.table(), List.of(key.right()), 0);
             }
         }
-        return null;
-    }
-
-    private @Nullable Result routeByPosition(Fragment build) {
         DistanceCondition distance = inputs.condition().distance();
         Distribution.StoredColumn source = distance == null ? null : probe.findPosition(distance.first());
         double radius = inputs.condition().getMaximumRadius(inputs.join());
@@ -91,19 +137,13 @@ final class JoinRouting {
                 || source == null
                 || !source.inSlice()
                 || radius >= 90
-                || rowCount * Math.PI * radius * radius / CHUNK_SQUARE_DEGREES > MAXIMUM_ADDED_COPIES) {
+                || rowCount * Math.PI * radius * radius / CHUNK_SQUARE_DEGREES > maximumAddedCopies) {
             return null;
         }
-        DistanceCondition.Position center = distance.second();
-        Map<Scalar, Column> computed = new HashMap<>();
-        Fragment rows = moveToCoordinator(build).compute(List.of(center.ra(), center.dec()), computed);
-        ChunkRouting.Builder routing =
-                ChunkRouting.newBuilder().setTable(source.table().name());
-        routing.getCircleBuilder()
-                .setRa(rows.getIndex(center.ra(), computed))
-                .setDec(rows.getIndex(center.dec(), computed))
-                .setRadius(radius);
-        return createResult(build, rows, routing);
+        return new Target(
+                source.table(),
+                List.of(distance.second().ra(), distance.second().dec()),
+                radius);
     }
 
     /** The routing stage runs on the coordinator, which has no replicated table and should do no heavy work. */
@@ -113,16 +153,14 @@ final class JoinRouting {
                 : stages.materialize(build);
     }
 
-    private Result createResult(Fragment build, Fragment rows, ChunkRouting.Builder routing) {
-        Fragment routed = stages.partitionByChunk(rows, routing.build());
+    private Result createResult(Fragment routed, List<Column> columns, ChunkRouting routing) {
         ScanConstraint.Builder constraint = ScanConstraint.newBuilder().setTable(routing.getTable());
         constraint
                 .getRoutedBuilder()
                 .setStage(routed.node().getStageInput().getStage())
                 .setRouting(routing)
                 .setEstimatedRowCount(Math.round(rowCount));
-        return new Result(
-                routed.select(build.columns()), dropsUnmatchedRows() ? List.of(constraint.build()) : List.of());
+        return new Result(routed.select(columns), dropsUnmatchedRows() ? List.of(constraint.build()) : List.of());
     }
 
     private boolean dropsUnmatchedRows() {

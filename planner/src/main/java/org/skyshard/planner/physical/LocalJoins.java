@@ -13,6 +13,7 @@ import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stages;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -63,10 +64,10 @@ final class LocalJoins {
     }
 
     /** Joins positions in the chunk with a partitioned table's rows in the chunk and its overlap. */
-    static @Nullable Fragment joinThroughOverlap(JoinInputs inputs, double overlapDegrees, Set<Column> groupingKeys) {
-        Fragment written = joinThroughOverlap(inputs, overlapDegrees);
+    static @Nullable Fragment joinThroughOverlap(JoinInputs inputs, ChunkMaps chunkMaps, Set<Column> groupingKeys) {
+        Fragment written = joinThroughOverlap(inputs, chunkMaps);
         Fragment swapped = inputs.isInner() && inputs.condition().distance() != null
-                ? joinThroughOverlap(inputs.swap(), overlapDegrees)
+                ? joinThroughOverlap(inputs.swap(), chunkMaps)
                 : null;
         if (written == null || swapped == null) {
             return written == null ? swapped : written;
@@ -74,7 +75,7 @@ final class LocalJoins {
         return rankOrientation(swapped, groupingKeys) > rankOrientation(written, groupingKeys) ? swapped : written;
     }
 
-    private static @Nullable Fragment joinThroughOverlap(JoinInputs inputs, double overlapDegrees) {
+    private static @Nullable Fragment joinThroughOverlap(JoinInputs inputs, ChunkMaps chunkMaps) {
         Distribution.Chunked left = JoinInputs.findChunked(inputs.left());
         Distribution.Chunked right = JoinInputs.findChunked(inputs.right());
         DistanceCondition distance = inputs.condition().distance();
@@ -95,7 +96,7 @@ final class LocalJoins {
         }
         double displacement =
                 leftPosition.displacementDegrees() + inputs.condition().getMaximumRadius(inputs.join());
-        if (displacement > overlapDegrees) {
+        if (!chunkMaps.hasOverlap(leftPosition.table(), rightPosition.table(), displacement)) {
             return null;
         }
         Map<Column, Distribution.StoredColumn> sources = new HashMap<>(left.sources());

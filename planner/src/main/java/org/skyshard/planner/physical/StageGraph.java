@@ -10,9 +10,11 @@ import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.UnionAll;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.Ordering;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 
 /**
@@ -32,6 +34,9 @@ final class StageGraph {
 
     /** To occupy more cores, partitions shrink to this fraction of their target size. */
     private static final double MINIMUM_PARTITION_FRACTION = 1.0 / 64;
+
+    /** A join table takes several times the size of its rows, and many queries share the heap. */
+    private static final int HEAP_BYTES_PER_ROUTED_BYTE = 64;
 
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();
@@ -118,6 +123,43 @@ final class StageGraph {
                 .setRouting(routing)
                 .build();
         return exchange(fragment, output, Distribution.UNPLACED);
+    }
+
+    /**
+     * As {@link #partitionByChunk(Fragment, ChunkRouting)}, on the workers. A first exchange collects the rows of each chunk in
+     * one partition, because a block from every producer for every chunk would hold only a few rows.
+     */
+    Fragment partitionByChunk(List<Fragment> branches, ChunkRouting routing, double bytes) {
+        int groupCount = chooseCoarsePartitionCount(bytes);
+        Distribution distribution = new Distribution.Partitioned(groupCount, List.of());
+        StageOutput groups = StageOutput.newBuilder()
+                .setKind(StageOutput.Kind.CHUNK_GROUP)
+                .setPartitionCount(groupCount)
+                .setRouting(routing)
+                .build();
+        List<Column> columns = branches.getFirst().columns();
+        List<Column> groupColumns =
+                Relations.concatenate(columns, List.of(new Column(ValueType.BINARY), new Column(ValueType.INTEGER)));
+        Fragment grouped = unite(
+                StagePlanner.mapBranches(
+                        branches,
+                        branch -> exchange(branch, groups, distribution).withColumns(groupColumns)),
+                distribution);
+        StageOutput output = StageOutput.newBuilder()
+                .setKind(StageOutput.Kind.CHUNK)
+                .setRouting(routing.toBuilder().setChunkColumn(groupColumns.size() - 1))
+                .setConsumerTaskBytes(context.getWorkerMemoryBytes() / HEAP_BYTES_PER_ROUTED_BYTE)
+                .build();
+        return exchange(grouped, output, Distribution.UNPLACED).withColumns(columns);
+    }
+
+    /** Returns a count of partitions of the target size, or of down to an eighth of it while there are fewer than cores. */
+    int chooseCoarsePartitionCount(double bytes) {
+        double fullCount = bytes / Math.max(1, options.partitionBytes());
+        return (int) Math.clamp(
+                Math.ceil(Math.max(fullCount, Math.min(getCoreCount(), 8 * fullCount))),
+                1,
+                Math.min(MAXIMUM_PARTITIONS, MAXIMUM_PARTITIONS_PER_CORE * getCoreCount()));
     }
 
     /** Returns the same number of partitions for each core, or fewer than one for each if they would be too small. */

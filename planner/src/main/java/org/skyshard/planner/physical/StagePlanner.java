@@ -18,6 +18,7 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Values;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.RankLimit;
@@ -32,15 +33,18 @@ import org.skyshard.planner.scalar.Scalars;
 public final class StagePlanner {
     private final Estimator estimator;
     private final StageGraph stages;
-    private final double overlapDegrees;
+    private final ChunkMaps chunkMaps;
     private final Map<Object, Fragment> sharedFragments = new HashMap<>();
     /** The limits of the filters being planned, each until its window is reached. */
     private final IdentityHashMap<Relation.Window, RankLimit> rankLimits = new IdentityHashMap<>();
 
-    public StagePlanner(Estimator estimator, PlannerOptions options, PlanningContext context, double overlapDegrees) {
+    /** The rows of a stored result that the query needs. */
+    private long resultRowLimit = Relation.Sort.NO_LIMIT;
+
+    public StagePlanner(Estimator estimator, PlannerOptions options, PlanningContext context, ChunkMaps chunkMaps) {
         this.estimator = estimator;
         this.stages = new StageGraph(options, context);
-        this.overlapDegrees = overlapDegrees;
+        this.chunkMaps = chunkMaps;
     }
 
     public QueryPlan createPlan(Relation root) {
@@ -48,6 +52,9 @@ public final class StagePlanner {
         if (root instanceof Relation.Sort(var input, var order, long limit, long offset)
                 && order.isEmpty()
                 && offset == 0) {
+            if (isProjectedScan(input)) {
+                resultRowLimit = limit;
+            }
             List<Fragment> branches = plan(input, Set.of());
             if (branches.size() == 1 && branches.getFirst().distribution() instanceof Distribution.Chunked) {
                 return stages.finish(SortPlanner.limitPartially(branches.getFirst(), limit))
@@ -72,6 +79,11 @@ public final class StagePlanner {
     List<Fragment> plan(Relation relation, Set<Column> groupingKeys) {
         List<Column> columns = relation.getColumns();
         return mapBranches(planOperator(relation, groupingKeys), branch -> branch.select(columns));
+    }
+
+    private static boolean isProjectedScan(Relation relation) {
+        return relation instanceof Relation.Scan
+                || (relation instanceof Relation.Project project && isProjectedScan(project.input()));
     }
 
     static List<Fragment> mapBranches(List<Fragment> branches, UnaryOperator<Fragment> transform) {
@@ -132,10 +144,10 @@ public final class StagePlanner {
         Set<Column> inputKeys = new HashSet<>(groupingKeys);
         JoinCondition.analyze(join).keys().forEach(key -> Scalars.collectColumns(key.conjunct(), inputKeys));
         JoinInputs inputs = new JoinInputs(join, plan(join.left(), inputKeys), plan(join.right(), inputKeys));
-        return new JoinPlanner(estimator, stages, overlapDegrees).planJoin(inputs, groupingKeys);
+        return new JoinPlanner(estimator, stages, chunkMaps).planJoin(inputs, groupingKeys);
     }
 
-    private static Fragment planScan(Relation.Scan scan) {
+    private Fragment planScan(Relation.Scan scan) {
         TableSchema table = scan.table();
         Map<Column, Integer> storedColumns = Maps.filterValues(scan.indexes(), index -> index != Relation.Scan.ROW_ID);
         Scan.Builder message = Scan.newBuilder()
@@ -150,6 +162,12 @@ public final class StagePlanner {
             case ATTACHED -> {
                 message.setSource(Scan.Source.ATTACHED);
                 yield new Distribution.Single(false, true);
+            }
+            case RESULT -> {
+                long rowCount = Math.min(table.rowCount(), resultRowLimit);
+                message.setSource(Scan.Source.RESULT).setRowCount(rowCount);
+                yield new Distribution.Partitioned(
+                        stages.chooseCoarsePartitionCount(table.estimateBytes(rowCount)), List.of());
             }
             case PARTITIONED, CHILD -> {
                 Object identity = new Object();

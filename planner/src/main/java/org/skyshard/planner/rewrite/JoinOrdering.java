@@ -9,6 +9,7 @@ import java.util.Set;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
@@ -38,10 +39,10 @@ final class JoinOrdering {
 
     private final Estimator estimator;
     private final PlannerOptions options;
-    private final double overlapDegrees;
+    private final ChunkMaps chunkMaps;
 
-    JoinOrdering(Estimator estimator, PlannerOptions options, double overlapDegrees) {
-        this.overlapDegrees = overlapDegrees;
+    JoinOrdering(Estimator estimator, PlannerOptions options, ChunkMaps chunkMaps) {
+        this.chunkMaps = chunkMaps;
         this.estimator = estimator;
         this.options = options;
     }
@@ -93,7 +94,7 @@ final class JoinOrdering {
 
     private Locality classify(Relation.Join join) {
         JoinCondition condition = JoinCondition.analyze(join);
-        if (ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)) {
+        if (ChunkLocality.isOverlapJoin(join, condition, chunkMaps)) {
             return Locality.OVERLAP;
         }
         if (condition.distance() == null && condition.keys().isEmpty()) {

@@ -3,9 +3,11 @@ package org.skyshard.planner.rewrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.ChunkLocality;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
@@ -28,12 +30,12 @@ final class JoinReduction {
 
     private final Estimator estimator;
     private final PlannerOptions options;
-    private final double overlapDegrees;
+    private final ChunkMaps chunkMaps;
 
-    JoinReduction(Estimator estimator, PlannerOptions options, double overlapDegrees) {
+    JoinReduction(Estimator estimator, PlannerOptions options, ChunkMaps chunkMaps) {
         this.estimator = estimator;
         this.options = options;
-        this.overlapDegrees = overlapDegrees;
+        this.chunkMaps = chunkMaps;
     }
 
     Relation rewrite(Relation.Join join) {
@@ -47,10 +49,14 @@ final class JoinReduction {
         if (join.type() == JoinType.FULL) {
             return rewriteFullJoin(join, condition);
         }
-        if (!ChunkLocality.scansChunks(join.right()) || ChunkLocality.isOverlapJoin(join, condition, overlapDegrees)) {
+        if (!ChunkLocality.scansChunks(join.right()) || ChunkLocality.isOverlapJoin(join, condition, chunkMaps)) {
             return join;
         }
 
+        if (isRoutable(join, condition)) {
+            Relation matched = new Relation.Join(JoinType.SEMI, join.right(), join.left(), join.condition());
+            return new Relation.Join(join.type(), join.left(), matched, join.condition());
+        }
         Relation right = join.right();
         if (join.type() != JoinType.LEFT
                 && !right.getColumns().isEmpty()
@@ -82,6 +88,23 @@ final class JoinReduction {
             return new Relation.Join(JoinType.LEFT, left, matched, join.condition());
         }
         return addUnmatchedRows(JoinType.INNER, Determinism.makeRepeatable(right), left, join.condition());
+    }
+
+    /** Returns true if the left input is too large to broadcast, but can be routed to the chunks of a much larger right one. */
+    private boolean isRoutable(Relation.Join join, JoinCondition condition) {
+        if (estimator.estimateBytes(join.left()) <= options.broadcastBytes()
+                || estimator.estimateRows(join.left()) > MAXIMUM_FRACTION * estimator.estimateRows(join.right())
+                || !Determinism.isRepeatable(join.left())) {
+            return false;
+        }
+        Stream<Scalar> ids = condition.keys().stream()
+                .map(JoinCondition.Key::right)
+                .filter(key -> ChunkLocality.isLocalParentId(join.right(), key));
+        Stream<Scalar> positions = Stream.ofNullable(condition.distance())
+                .map(distance -> distance.second().ra());
+        return Stream.concat(ids, positions)
+                .map(value -> ChunkLocality.findLocalOrigin(join.right(), value))
+                .anyMatch(origin -> origin != null && chunkMaps.scansOtherStorage(join.left(), origin.getTable()));
     }
 
     /** A FULL join runs in one piece only after a hash exchange or on one node. */

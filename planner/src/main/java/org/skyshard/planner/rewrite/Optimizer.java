@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Relation;
@@ -14,22 +15,22 @@ import org.skyshard.planner.scalar.Column;
 public final class Optimizer {
     private final Estimator estimator;
     private final PlannerOptions options;
-    private final double overlapDegrees;
+    private final ChunkMaps chunkMaps;
     private final int workerCount;
     private boolean addedOperators;
 
-    public Optimizer(Estimator estimator, PlannerOptions options, double overlapDegrees, int workerCount) {
+    public Optimizer(Estimator estimator, PlannerOptions options, ChunkMaps chunkMaps, int workerCount) {
         this.workerCount = workerCount;
         this.estimator = estimator;
         this.options = options;
-        this.overlapDegrees = overlapDegrees;
+        this.chunkMaps = chunkMaps;
     }
 
     /** Returns an equivalent relation with exactly these columns, in order. */
     public Relation optimize(Relation root, List<Column> columns) {
         Set<Column> required = new HashSet<>(columns);
         Relation relation = PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
-        relation = new JoinOrdering(estimator, options, overlapDegrees).rewrite(relation);
+        relation = new JoinOrdering(estimator, options, chunkMaps).rewrite(relation);
         relation = new DisjunctiveJoins(estimator, options).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
@@ -47,7 +48,7 @@ public final class Optimizer {
                 new AggregateRewriting(estimator, options)
                         .rewrite((Relation.Aggregate) new NearestMatch(estimator, options).rewrite(aggregate));
             case Relation.Window window -> WindowAggregation.rewrite(window, estimator, options);
-            case Relation.Join join -> new JoinReduction(estimator, options, overlapDegrees).rewrite(join);
+            case Relation.Join join -> new JoinReduction(estimator, options, chunkMaps).rewrite(join);
             default -> relation;
         };
         if (rewritten != relation) {

@@ -72,6 +72,13 @@ public final class QueryText {
                 Math.max(1, token.beginLine), Math.max(1, token.beginColumn), String.valueOf(error.getMessage()));
     }
 
+    /** Replaces the first {@code tokenCount} tokens by those of {@code sql}. */
+    void replacePrefix(int tokenCount, String sql) {
+        List<Token> replacement = new QueryText(sql).tokens;
+        tokens.subList(0, tokenCount).clear();
+        tokens.addAll(0, replacement.subList(0, replacement.size() - 1));
+    }
+
     Token getToken(int tokenNumber) {
         return tokens.get(Math.clamp(tokenNumber, 1, tokens.size()) - 1);
     }

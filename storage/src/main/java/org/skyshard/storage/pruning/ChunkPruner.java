@@ -1,5 +1,8 @@
 package org.skyshard.storage.pruning;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,12 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** Selects the chunks that a stage must visit. Build one for each release: that takes a pass over its chunks. Thread-safe. */
 public final class ChunkPruner {
+    private static final LoadingCache<ReleaseManifest, ChunkPruner> INSTANCES = Caffeine.newBuilder()
+            .weakKeys()
+            .maximumSize(64)
+            .expireAfterAccess(Duration.ofDays(1))
+            .build(ChunkPruner::new);
+
     private final ReleaseManifest manifest;
     /** For each table, the chunks in which it has rows. */
     private final Map<String, RoaringBitmap> occupiedChunks = new HashMap<>();
@@ -48,6 +57,11 @@ public final class ChunkPruner {
         }
         occupiedChunks.values().forEach(RoaringBitmap::runOptimize);
         builders.forEach((table, builder) -> trees.put(table, builder.build()));
+    }
+
+    /** Returns a cached pruner. */
+    public static ChunkPruner getInstance(ReleaseManifest manifest) {
+        return INSTANCES.get(manifest);
     }
 
     /**

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
@@ -38,6 +39,17 @@ public final class ManifestBuilder {
                 .setReplicationFactor(replicationFactor);
         this.tables = List.copyOf(tables);
         tables.forEach(table -> accumulators.add(new TableAccumulator(table)));
+    }
+
+    /** Makes the manifest that of an external catalog. */
+    public void setExternal(@Nullable ReleaseManifest parent) {
+        manifest.setFormatVersion(ReleaseManifest.EXTERNAL_FORMAT_VERSION).setExternal(true);
+        if (parent != null) {
+            manifest.getParentBuilder()
+                    .setName(parent.getName())
+                    .setManifestHash(parent.getHash())
+                    .setUnitCount(parent.getUnitCount());
+        }
     }
 
     public void addChunk(ChunkEntry chunk) {

@@ -1,11 +1,20 @@
 package org.skyshard.storage.release;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -19,19 +28,40 @@ import org.skyshard.storage.proto.TableEntry;
 public final class ReleaseManifest {
     public static final int FORMAT_VERSION = 1;
 
+    /** A reader of version 1 would mistake an external catalog for a release. */
+    static final int EXTERNAL_FORMAT_VERSION = 2;
+
+    private static final int MAXIMUM_CACHED_COMBINATION_COUNT = 16;
+
     private final ManifestEntry entry;
     private final ReleaseSchema schema;
     /** For each table the unit of its first index shard, then the unit count. */
     private final int[] firstIndexUnits;
 
-    private ReleaseManifest(ManifestEntry entry, String hash) {
+    /** The catalogs whose value-added tables {@link #addCatalogs} has appended. */
+    private final List<ReleaseManifest> catalogs;
+
+    /** The stored manifest that this one extends, or this one. */
+    private final ReleaseManifest base;
+
+    private final Cache<List<String>, ReleaseManifest> combinations = Caffeine.newBuilder()
+            .maximumSize(MAXIMUM_CACHED_COMBINATION_COUNT)
+            .softValues()
+            .build();
+
+    private ReleaseManifest(
+            ManifestEntry entry, String hash, @Nullable ReleaseManifest base, List<ReleaseManifest> catalogs) {
+        this.base = base == null ? this : base;
+        this.catalogs = catalogs;
         this.entry = entry;
         schema = new ReleaseSchema(
                 entry.getName(),
                 hash,
                 entry.getOverlapDegrees(),
                 entry.getChunksCount(),
-                entry.getTablesList().stream().map(TableEntries::toSchema).toList());
+                entry.getTablesList().stream().map(TableEntries::toSchema).toList(),
+                entry.getExternal(),
+                entry.getParent().getName());
         firstIndexUnits = new int[entry.getTablesCount() + 1];
         firstIndexUnits[0] = entry.getChunksCount();
         for (int table = 0; table < entry.getTablesCount(); table++) {
@@ -47,12 +77,62 @@ public final class ReleaseManifest {
         } catch (InvalidProtocolBufferException e) {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "invalid release manifest: " + e.getMessage(), e);
         }
-        if (entry.getFormatVersion() != FORMAT_VERSION) {
+        int expectedVersion = entry.getExternal() ? EXTERNAL_FORMAT_VERSION : FORMAT_VERSION;
+        if (entry.getFormatVersion() != expectedVersion) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "release manifest has format_version=" + entry.getFormatVersion() + ", expected=" + FORMAT_VERSION);
+                    "release manifest has format_version=" + entry.getFormatVersion() + ", expected="
+                            + expectedVersion);
         }
-        return new ReleaseManifest(entry, Hashing.sha256().hashBytes(bytes).toString());
+        return new ReleaseManifest(entry, Hashing.sha256().hashBytes(bytes).toString(), null, List.of());
+    }
+
+    /**
+     * Returns a manifest for queries that also has the value-added tables of this release among {@code manifests}, which may
+     * be results of this method. It keeps this release's hash, so that its scans share convoys with all others.
+     */
+    public ReleaseManifest addCatalogs(Collection<ReleaseManifest> manifests) {
+        SortedMap<String, ReleaseManifest> catalogsByHash = new TreeMap<>();
+        for (ReleaseManifest manifest : Iterables.concat(catalogs, manifests)) {
+            for (ReleaseManifest catalog : manifest.catalogs.isEmpty() ? List.of(manifest) : manifest.catalogs) {
+                if (catalog.getParentHash().equals(getHash())) {
+                    catalogsByHash.put(catalog.getHash(), catalog);
+                }
+            }
+        }
+        return catalogsByHash.size() == catalogs.size()
+                ? this
+                : base.combinations.get(
+                        List.copyOf(catalogsByHash.keySet()),
+                        _ -> base.createCombination(List.copyOf(catalogsByHash.values())));
+    }
+
+    private ReleaseManifest createCombination(List<ReleaseManifest> addedCatalogs) {
+        if (addedCatalogs.stream().map(ReleaseManifest::getName).distinct().count() < addedCatalogs.size()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "a value-added catalog of release " + getName() + " was replaced during a scan");
+        }
+        ManifestEntry.Builder combined = entry.toBuilder();
+        for (ReleaseManifest catalog : addedCatalogs) {
+            catalog.schema.tables().stream()
+                    .filter(catalog.schema::isValueAdded)
+                    .forEach(table -> combined.addTables(catalog.getTableEntry(table.name())));
+        }
+        return new ReleaseManifest(combined.build(), getHash(), this, addedCatalogs);
+    }
+
+    /** Returns the tables that {@link #addCatalogs} has added. */
+    public List<String> listValueAddedTables() {
+        return Lists.transform(
+                schema.tables()
+                        .subList(base.schema.tables().size(), schema.tables().size()),
+                TableSchema::name);
+    }
+
+    /** Returns the manifest hash of the release with whose chunks this catalog is stored, otherwise an empty string. */
+    public String getParentHash() {
+        return entry.getParent().getManifestHash();
     }
 
     public byte[] toBytes() {
@@ -87,6 +167,21 @@ public final class ReleaseManifest {
 
     /** Parses the entry on every call, in about a microsecond. */
     public ChunkEntry getChunk(int chunkId) {
+        ChunkEntry chunk = parseChunk(chunkId);
+        for (ReleaseManifest catalog : catalogs) {
+            for (ChunkTableEntry part : catalog.getChunk(chunkId).getTablesList()) {
+                TableSchema table = catalog.schema.tables().get(part.getTable());
+                if (catalog.schema.isValueAdded(table)) {
+                    chunk = chunk.toBuilder()
+                            .addTables(part.toBuilder().setTable(getTableIndex(table.name())))
+                            .build();
+                }
+            }
+        }
+        return chunk;
+    }
+
+    private ChunkEntry parseChunk(int chunkId) {
         try {
             return ChunkEntry.parseFrom(entry.getChunks(chunkId));
         } catch (InvalidProtocolBufferException e) {
@@ -111,7 +206,7 @@ public final class ReleaseManifest {
     }
 
     public int getUnitCount() {
-        return firstIndexUnits[entry.getTablesCount()];
+        return entry.hasParent() ? entry.getParent().getUnitCount() : firstIndexUnits[entry.getTablesCount()];
     }
 
     /** Returns the unit that holds a key ({@link IdKeys}) of a partitioned table's ID index. */
@@ -126,6 +221,9 @@ public final class ReleaseManifest {
 
     /** An empty chunk has no files. */
     public List<StoredFile> getUnitFiles(int unit) {
+        if (unit >= firstIndexUnits[entry.getTablesCount()]) {
+            return List.of();
+        }
         if (unit >= getChunkCount()) {
             return List.of(toStoredFile(getIndexShard(unit)));
         }
@@ -145,6 +243,13 @@ public final class ReleaseManifest {
     }
 
     public StoredFile toStoredFile(FileEntry file) {
+        for (ReleaseManifest catalog : catalogs) {
+            // A file's name starts with that of its table.
+            if (catalog.schema.containsTable(
+                    file.getName().substring(0, file.getName().indexOf('/')))) {
+                return catalog.toStoredFile(file);
+            }
+        }
         return ReleaseFiles.toStoredFile(getDirectory(), file);
     }
 

@@ -111,7 +111,7 @@ public final class ConsoleRoutes implements Routes {
                 call.getUser(),
                 releases.currentName(),
                 releases.listNames(),
-                selection.describeSchemas(),
+                selection.describeSchemas(jobs.listPersonalTables(call)),
                 ExampleGenerator.createExamples(backend, selection)));
     }
 

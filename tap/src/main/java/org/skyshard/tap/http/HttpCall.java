@@ -26,6 +26,7 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.tap.security.User;
 
 /** One request and its response, for one thread. Writes block. The status is 200 unless it is set. */
@@ -75,6 +76,10 @@ public final class HttpCall {
     }
 
     /** Returns the caller of a route that is not PUBLIC. */
+    public UserRole getUserRole() {
+        return getUser().operator() ? UserRole.OPERATOR : getUser().isAnonymous() ? UserRole.ANONYMOUS : UserRole.USER;
+    }
+
     public User getUser() {
         return Objects.requireNonNull(user, "a PUBLIC route has no user");
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
@@ -51,5 +52,9 @@ public record JobAccess(JobService jobService) {
         } catch (SkyshardException _) {
             return null;
         }
+    }
+
+    public List<TableSchema> listPersonalTables(HttpCall call) {
+        return jobService.listPersonalTables(call.getUser().name(), call.getUserRole());
     }
 }

@@ -98,7 +98,8 @@ public final class JobWriteRoutes implements Routes {
         boolean startAtOnce = run && parameterError == null && duration == null;
         String user = call.getUser().name();
         JobStatus job = context.quotas()
-                .createJobWithinQuota(user, () -> jobService.createJob(user, parameters, uploads, startAtOnce));
+                .createJobWithinQuota(
+                        user, () -> jobService.createJob(user, call.getUserRole(), parameters, uploads, startAtOnce));
         event.setJobId(job.id());
         applyLimits(request, job);
         if (run && !startAtOnce) {

@@ -31,7 +31,14 @@ public final class QuotaEnforcer {
     }
 
     public OptionalLong getByteLimit(String user) {
-        Long limit = quotas.apply(user).maxStoredBytes();
+        return toOptional(quotas.apply(user).maxStoredBytes());
+    }
+
+    public OptionalLong getTableByteLimit(String user) {
+        return toOptional(quotas.apply(user).maxTableBytes());
+    }
+
+    private static OptionalLong toOptional(@Nullable Long limit) {
         return limit == null ? OptionalLong.empty() : OptionalLong.of(limit);
     }
 

@@ -71,6 +71,7 @@ public final class SyncRoutes implements Routes {
         QueryParameters query = QueryParameters.parseParameters(parameters);
         QueryRequest request = new QueryRequest(
                 call.getUser().name(),
+                call.getUserRole(),
                 query.sql(),
                 query.rowLimit(),
                 context.uploadReader().readUploads(call),

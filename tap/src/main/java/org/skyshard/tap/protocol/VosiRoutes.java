@@ -28,7 +28,7 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
                 "/tap/tables/{name}",
                 Access.USER,
                 call -> call.sendXml(createTablesDocument(call)
-                        .formatTable(selectTable(call.getPathParameter("name"))
+                        .formatTable(selectTable(call, call.getPathParameter("name"))
                                 .tables()
                                 .getFirst())));
         router.addRoute("GET", "/tap/examples", Access.USER, this::sendExamples);
@@ -47,14 +47,17 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
     private void sendTableSet(HttpCall call) throws IOException {
         String name = call.getParameters().getValue("TABLES");
         boolean includeColumns = !"min".equals(call.getParameters().getValue("DETAIL"));
-        List<PublishedSchema> schemas =
-                name == null ? backend.getReleases().describeSchemas() : List.of(selectTable(name));
+        List<PublishedSchema> schemas = name == null ? describeSchemas(call) : List.of(selectTable(call, name));
         call.sendXml(createTablesDocument(call).formatTableSet(schemas, includeColumns));
     }
 
+    private List<PublishedSchema> describeSchemas(HttpCall call) {
+        return backend.getReleases().describeSchemas(new JobAccess(backend.getJobService()).listPersonalTables(call));
+    }
+
     /** Returns a schema with only the named table. The current release comes first, so it resolves unqualified names. */
-    private PublishedSchema selectTable(String name) {
-        for (PublishedSchema schema : backend.getReleases().describeSchemas()) {
+    private PublishedSchema selectTable(HttpCall call, String name) {
+        for (PublishedSchema schema : describeSchemas(call)) {
             for (PublishedSchema.Table table : schema.tables()) {
                 if (table.name().equalsIgnoreCase(name) || table.name().equalsIgnoreCase(schema.name() + "." + name)) {
                     return new PublishedSchema(schema.name(), schema.description(), List.of(table));

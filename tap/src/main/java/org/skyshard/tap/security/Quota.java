@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param maxStoredJobs jobs in any phase
  * @param maxStoredRows the rows of all stored results, at which new jobs are refused
  * @param maxStoredBytes the bytes of all results, at which new jobs are refused and running ones fail
+ * @param maxTableBytes the bytes of all personal tables; if absent, the setting {@code mydb.bytes_per_user}
  */
 public record Quota(
         @Nullable Integer maxSyncQueries,
         @Nullable Integer maxActiveJobs,
         @Nullable Integer maxStoredJobs,
         @Nullable Long maxStoredRows,
-        @Nullable Long maxStoredBytes) {
-    public static final Quota UNLIMITED = new Quota(null, null, null, null, null);
+        @Nullable Long maxStoredBytes,
+        @Nullable Long maxTableBytes) {
+    public static final Quota UNLIMITED = new Quota(null, null, null, null, null, null);
 
     public Quota withDefaults(Quota defaults) {
         return new Quota(
@@ -25,6 +27,7 @@ public record Quota(
                 maxActiveJobs != null ? maxActiveJobs : defaults.maxActiveJobs,
                 maxStoredJobs != null ? maxStoredJobs : defaults.maxStoredJobs,
                 maxStoredRows != null ? maxStoredRows : defaults.maxStoredRows,
-                maxStoredBytes != null ? maxStoredBytes : defaults.maxStoredBytes);
+                maxStoredBytes != null ? maxStoredBytes : defaults.maxStoredBytes,
+                maxTableBytes != null ? maxTableBytes : defaults.maxTableBytes);
     }
 }

@@ -93,7 +93,7 @@ final class ClusterEngine implements FuzzEngine {
                     "kind: partitioned, id_column: "
                             + table.columns().getFirst().name();
                 case CHILD -> "kind: child, parent: object, parent_id_column: object_id";
-                case REPLICATED, ATTACHED -> "kind: replicated";
+                case REPLICATED, ATTACHED, RESULT -> "kind: replicated";
             };
             boolean hasPosition = table.findColumn("ra") >= 0 && table.kind() != TableKind.REPLICATED;
             manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s%3$s}\n"

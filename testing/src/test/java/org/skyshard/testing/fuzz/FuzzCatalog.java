@@ -40,7 +40,7 @@ public final class FuzzCatalog {
             return switch (kind) {
                 case PARTITIONED -> 0;
                 case CHILD -> findColumn("object_id");
-                case REPLICATED, ATTACHED -> TableSchema.NO_COLUMN;
+                case REPLICATED, ATTACHED, RESULT -> TableSchema.NO_COLUMN;
             };
         }
     }

@@ -35,7 +35,7 @@ final class InProcessEngine implements FuzzEngine {
                 new Planner(PlannerOptions.scaleTo(EXCHANGE_BYTES.get(random.nextInt(EXCHANGE_BYTES.size()))));
         QueryPlan plan = planner.plan(
                         uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql,
-                        release.createPlanningContext(1 + random.nextInt(3)))
+                        release.createPlanningContext(1 + random.nextInt(3), sql.hashCode() % 2 == 0))
                 .plan();
         features.addPlan(plan);
         return PlanRunner.execute(release, plan, random.nextLong(), random.nextInt(5) == 0 ? 100_000 : 1 << 28);

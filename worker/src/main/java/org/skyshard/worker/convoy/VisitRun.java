@@ -1,5 +1,6 @@
 package org.skyshard.worker.convoy;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,11 @@ final class VisitRun {
 
     /** Returns the estimated size of each segment. */
     long[] openScan() {
-        ReleaseReader reader = riders.getFirst().getTask().reader;
+        ReleaseReader reader = riders.getFirst()
+                .getTask()
+                .reader
+                .addCatalogs(
+                        Lists.transform(riders, rider -> rider.getTask().reader.manifest()));
         scan = selectedRows == null
                 ? reader.openScan(chunk, demands)
                 : reader.openRows(chunk, demands.getFirst(), selectedRows);

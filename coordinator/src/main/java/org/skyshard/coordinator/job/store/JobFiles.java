@@ -30,6 +30,7 @@ import org.skyshard.coordinator.protocol.Payload;
 /** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
 public final class JobFiles {
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
+    private static final int MAXIMUM_INLINE_TABLE_BYTES = 512;
 
     private static final int MAXIMUM_BUFFERED_PART_BYTES = 1 << 20;
     private static final int PART_BUFFER_BYTES = 16 << 20;
@@ -113,7 +114,16 @@ public final class JobFiles {
     }
 
     public Payload writePayload(String jobId, MessageLite message) {
-        return message.getSerializedSize() <= MAXIMUM_INLINE_BYTES
+        return writePayload(jobId, message, MAXIMUM_INLINE_BYTES);
+    }
+
+    /** The records of tables never expire, so less of them is kept in the metadata store. */
+    public Payload writeResult(String jobId, JobResult result, boolean isTable) {
+        return writePayload(jobId, result, isTable ? MAXIMUM_INLINE_TABLE_BYTES : MAXIMUM_INLINE_BYTES);
+    }
+
+    private Payload writePayload(String jobId, MessageLite message, int inlineByteLimit) {
+        return message.getSerializedSize() <= inlineByteLimit
                 ? Payload.newBuilder().setInline(message.toByteString()).build()
                 : Payload.newBuilder()
                         .setFile(writeMessage(jobId, "payload", message))
@@ -182,7 +192,7 @@ public final class JobFiles {
             repaired.setResult(
                     repairedResult.equals(result)
                             ? repairPayload(record.getResult(), damagedNames)
-                            : writePayload(record.getId(), repairedResult));
+                            : writeResult(record.getId(), repairedResult, TableDirectory.holdsTable(record)));
         }
         return repaired.build();
     }

@@ -47,7 +47,7 @@ public record JobLister(MetadataStore metadata, JobStore store) {
 
     private List<JobRecord> readRecords(String user, Stream<String> ids) {
         return ids.flatMap(id -> store.findRecord(id).stream())
-                .filter(record -> !record.getDeleted() && record.getUser().equals(user))
+                .filter(record -> JobStore.isVisible(record) && record.getUser().equals(user))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -14,14 +15,20 @@ import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.protocol.JobRecord;
 
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
- * that exist exactly while a job is active: its entry in its owner's directory, and its pin on its release.
+ * that exist exactly while a job is active: its entry in its owner's directory, and its pins. The same commit lists or
+ * removes the job's personal table.
  */
 public final class JobStore {
     public static final int FORMAT_VERSION = 1;
+
+    /** The version of a record that holds a table, which a reader of version 1 would let expire. */
+    public static final int TABLE_FORMAT_VERSION = 2;
+
     static final String OWNERS_ROOT = "/job-owners";
     private static final int MAXIMUM_ATTEMPT_COUNT = 30;
     private static final String FORMER_UNIT_COUNTER = "units";
@@ -30,11 +37,13 @@ public final class JobStore {
 
     private final MetadataStore metadata;
     private final ReleaseCatalog releases;
+    private final TableDirectory tables;
     private final SharedBarrier barrier;
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
-    public JobStore(MetadataStore metadata, ReleaseCatalog releases) {
+    public JobStore(MetadataStore metadata, ReleaseCatalog releases, TableDirectory tables) {
+        this.tables = tables;
         this.metadata = metadata;
         this.releases = releases;
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
@@ -47,6 +56,26 @@ public final class JobStore {
 
     public static boolean isActive(JobRecord record) {
         return record.getPhase() == JobRecord.Phase.QUEUED || record.getPhase() == JobRecord.Phase.EXECUTING;
+    }
+
+    public static boolean isVisible(JobRecord record) {
+        return !record.getDeleted() && !record.getUnlisted();
+    }
+
+    /** Returns what an active job has pinned. */
+    public static PinnedVersions getPins(JobRecord record) {
+        return isActive(record)
+                ? new PinnedVersions(
+                        record.getRelease(),
+                        record.getManifestHash(),
+                        record.getCatalogHashesMap(),
+                        record.getResultJobIdsMap())
+                : PinnedVersions.NONE;
+    }
+
+    /** Makes later reads see every change that was acknowledged before this call. */
+    public void awaitWriteBarrier() {
+        barrier.awaitWriteAfter(getWriteSequence());
     }
 
     static SkyshardException createNotFound(String id) {
@@ -95,7 +124,7 @@ public final class JobStore {
     public JobRecord getRecentRecord(String id) {
         return findRecentRecord(id)
                 .map(VersionedRecord::record)
-                .filter(record -> !record.getDeleted())
+                .filter(JobStore::isVisible)
                 .orElseGet(() -> getCurrentRecord(id));
     }
 
@@ -113,7 +142,7 @@ public final class JobStore {
                     barrier.awaitWriteAfter(writeSequence);
                     return findRecord(id);
                 })
-                .filter(record -> !record.getDeleted())
+                .filter(JobStore::isVisible)
                 .orElseThrow(() -> createNotFound(id));
     }
 
@@ -127,7 +156,7 @@ public final class JobStore {
      */
     public JobRecord updateCurrentRecord(String id, Consumer<JobRecord.Builder> change) {
         Consumer<JobRecord.Builder> checkedChange = record -> {
-            if (record.getDeleted()) {
+            if (!isVisible(record.build())) {
                 throw createNotFound(id);
             }
             change.accept(record);
@@ -232,14 +261,37 @@ public final class JobStore {
                 operations.add(new MetadataOperation.Create(getOwnerPath(ownerAfter) + "/" + id, new byte[0]));
             }
         }
-        boolean pinnedBefore = isActive(before) && !before.getManifestHash().isEmpty();
-        boolean pinnedAfter = isActive(after) && !after.getManifestHash().isEmpty();
-        if (pinnedAfter && !pinnedBefore) {
-            operations.addAll(releases.createPinOperations(after.getManifestHash(), id));
-        } else if (pinnedBefore && !pinnedAfter && (!isRetry || releases.hasDurablePin(before.getManifestHash(), id))) {
-            operations.addAll(releases.createUnpinOperations(before.getManifestHash(), id));
+        if (getPins(before).isEmpty()) {
+            addPinOperations(getPins(after), id, operations);
+        } else if (getPins(after).isEmpty()) {
+            addUnpinOperations(getPins(before), id, isRetry, operations);
+        }
+        if (TableDirectory.holdsTable(before) != TableDirectory.holdsTable(after)) {
+            operations.add(tables.createUpdate(after));
         }
         return operations;
+    }
+
+    private void addPinOperations(PinnedVersions pins, String id, List<MetadataOperation> operations) {
+        pins.listManifestHashes().forEach(hash -> operations.addAll(releases.createPinOperations(hash, id)));
+        for (String resultJobId : Set.copyOf(pins.resultJobIds().values())) {
+            operations.add(new MetadataOperation.Create(ResultPins.getPinPath(resultJobId, id), new byte[0]));
+        }
+    }
+
+    private void addUnpinOperations(
+            PinnedVersions pins, String id, boolean isRetry, List<MetadataOperation> operations) {
+        for (String hash : pins.listManifestHashes()) {
+            if (!isRetry || releases.hasDurablePin(hash, id)) {
+                operations.addAll(releases.createUnpinOperations(hash, id));
+            }
+        }
+        for (String resultJobId : Set.copyOf(pins.resultJobIds().values())) {
+            String path = ResultPins.getPinPath(resultJobId, id);
+            if (!isRetry || metadata.getValue(path).isPresent()) {
+                operations.add(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
+            }
+        }
     }
 
     private Optional<VersionedRecord> findRecentRecord(String id) {
@@ -264,7 +316,9 @@ public final class JobStore {
     private static JobRecord parseRecord(String id, byte[] data) {
         try {
             JobRecord record = JobRecord.parseFrom(data);
-            if (record.getFormatVersion() != FORMAT_VERSION) {
+            if (record.getFormatVersion() != FORMAT_VERSION
+                    && (record.getFormatVersion() != TABLE_FORMAT_VERSION
+                            || record.getTableName().isEmpty())) {
                 throw new SkyshardException(
                         ErrorCode.CONFLICT,
                         "job " + id + " has format version " + record.getFormatVersion() + ", expected "

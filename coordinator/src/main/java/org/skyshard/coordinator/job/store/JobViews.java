@@ -26,14 +26,17 @@ public record JobViews(JobFiles files) {
                 Instant.ofEpochMilli(record.getDestructionTime()),
                 Duration.ofMillis(record.getExecutionDurationMillis()),
                 record.getRelease(),
-                record.getRowCount(),
+                TableDirectory.holdsTable(record) ? 1 : record.getRowCount(),
                 getStoredBytes(record),
                 record.hasError() ? Failures.toException(record.getError()) : null);
     }
 
-    /** A job that failed or was aborted has deleted its output. */
+    /** A job that failed or was aborted has deleted its output, and tables have their own quota. */
     public static long getStoredBytes(JobRecord record) {
-        return JobStore.isActive(record) || record.getPhase() == JobRecord.Phase.COMPLETED ? record.getByteCount() : 0;
+        return JobStore.isActive(record)
+                        || (record.getPhase() == JobRecord.Phase.COMPLETED && !TableDirectory.holdsTable(record))
+                ? record.getByteCount()
+                : 0;
     }
 
     static JobPhase getPhase(JobRecord record) {

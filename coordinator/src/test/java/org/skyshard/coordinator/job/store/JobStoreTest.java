@@ -20,8 +20,8 @@ import org.skyshard.coordinator.protocol.JobRecord.Phase;
 class JobStoreTest {
     private final Map<String, VersionedValue> values = new ConcurrentHashMap<>();
     private final LaggingMetadataStore metadata = new LaggingMetadataStore(values);
-    private final JobStore local = new JobStore(metadata, null);
-    private final JobStore remote = new JobStore(new LaggingMetadataStore(values), null);
+    private final JobStore local = new JobStore(metadata, null, null);
+    private final JobStore remote = new JobStore(new LaggingMetadataStore(values), null, null);
     private final PhaseWaiter waiter = new PhaseWaiter(local);
     private final String id = JobIds.createId("user", 0);
 

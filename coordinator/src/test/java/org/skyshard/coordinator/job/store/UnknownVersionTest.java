@@ -22,7 +22,7 @@ class UnknownVersionTest {
     @Test
     void refusesAJobRecord() {
         String id = JobIds.createId("user", 0);
-        JobStore jobs = new JobStore(createStore(JobIds.getRecordPath(id)), null);
+        JobStore jobs = new JobStore(createStore(JobIds.getRecordPath(id)), null, null);
         assertThatThrownBy(() -> jobs.findRecord(id)).hasMessageContaining("format version 99");
     }
 

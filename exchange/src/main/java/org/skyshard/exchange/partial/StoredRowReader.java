@@ -1,11 +1,10 @@
-package org.skyshard.coordinator.job;
+package org.skyshard.exchange.partial;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -14,58 +13,37 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
-import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
-import org.skyshard.coordinator.api.RowRangeSource;
-import org.skyshard.coordinator.job.store.JobFiles;
-import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.exchange.protocol.FrameBlock;
+import org.skyshard.common.vector.RowRangeSource;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.executor.api.FrameCodec;
 
 /** Streams blocks of a stored result. For one thread. */
-final class ResultReader implements BatchSource {
+public final class StoredRowReader implements BatchSource {
     /** A holder verifies a whole block before it sends the first byte, so later blocks are opened early. */
     private static final int OPENED_AHEAD_COUNT = 3;
 
-    /** {@code range} has the name and the holders of a part, and the size and the checksum of its bytes at {@code offset}. */
-    private record StoredBlock(FileReference range, long offset) {}
+    /** As {@code ReplicatedFiles.openRange}. */
+    public interface RangeOpener {
+        InputStream openRange(FileReference range, long offset);
+    }
 
-    private final JobFiles files;
-    private final Iterator<StoredBlock> unopenedBlocks;
+    private final RangeOpener files;
+    private final Iterator<StoredRows.Block> unopenedBlocks;
     private final Queue<CompletableFuture<InputStream>> openedBlocks = new ArrayDeque<>();
     private final FrameCodec.Reader decoder = new FrameCodec.Reader();
     private InputStream input = InputStream.nullInputStream();
 
-    private ResultReader(JobFiles files, List<StoredBlock> blocks) {
+    private StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files) {
         this.files = files;
         this.unopenedBlocks = blocks.iterator();
     }
 
-    /** Streams a range of rows. If the result has indexes, only the blocks that hold those rows are read. */
-    static BatchSource openRows(JobFiles files, JobResult result, long firstRow, long rowCount) {
-        List<StoredBlock> blocks = new ArrayList<>();
-        if (result.getPartIndexesCount() == 0) {
-            result.getPartsList().forEach(part -> blocks.add(new StoredBlock(FileReference.fromMessage(part), 0)));
-        }
-        long skippedRowCount = 0;
-        long blockFirstRow = 0;
-        for (int partIndex = 0; partIndex < result.getPartIndexesCount(); partIndex++) {
-            FileReferenceMessage part = result.getParts(partIndex);
-            long offset = 0;
-            for (FrameBlock block : result.getPartIndexes(partIndex).getBlocksList()) {
-                if (blockFirstRow + block.getRowCount() <= firstRow) {
-                    skippedRowCount += block.getRowCount();
-                } else if (blockFirstRow < firstRow + rowCount) {
-                    FileInfo range = new FileInfo(part.getName(), block.getByteCount(), block.getChecksum());
-                    blocks.add(new StoredBlock(new FileReference(range, part.getHolderIdsList()), offset));
-                }
-                offset += block.getByteCount();
-                blockFirstRow += block.getRowCount();
-            }
-        }
-        return new RowRangeSource(new ResultReader(files, blocks), firstRow - skippedRowCount, rowCount);
+    public static BatchSource openRows(StoredRows rows, RangeOpener files) {
+        return new RowRangeSource(
+                new StoredRowReader(rows.getBlocksList(), files), rows.getSkippedRowCount(), rows.getRowCount());
     }
 
     @Override
@@ -74,7 +52,7 @@ final class ResultReader implements BatchSource {
         while (batch == null && (!openedBlocks.isEmpty() || unopenedBlocks.hasNext())) {
             closeStream(input);
             while (unopenedBlocks.hasNext() && openedBlocks.size() <= OPENED_AHEAD_COUNT) {
-                StoredBlock block = unopenedBlocks.next();
+                StoredRows.Block block = unopenedBlocks.next();
                 openedBlocks.add(CompletableFuture.supplyAsync(() -> openBlock(block), Thread::startVirtualThread));
             }
             try {
@@ -89,8 +67,13 @@ final class ResultReader implements BatchSource {
     }
 
     /** Returns once the first byte has arrived. */
-    private InputStream openBlock(StoredBlock block) {
-        PushbackInputStream stream = new PushbackInputStream(files.openBlock(block.range(), block.offset()));
+    private InputStream openBlock(StoredRows.Block block) {
+        FileInfo range = new FileInfo(
+                block.getFileName(),
+                block.getFrames().getByteCount(),
+                block.getFrames().getChecksum());
+        PushbackInputStream stream = new PushbackInputStream(
+                files.openRange(new FileReference(range, block.getHolderIdsList()), block.getOffset()));
         try {
             stream.unread(stream.readNBytes(1));
             return stream;
@@ -103,7 +86,7 @@ final class ResultReader implements BatchSource {
     @Override
     public void close() {
         for (CompletableFuture<InputStream> block : openedBlocks) {
-            var _ = block.thenAccept(ResultReader::closeStream);
+            var _ = block.thenAccept(StoredRowReader::closeStream);
         }
         closeStream(input);
     }

@@ -1,4 +1,4 @@
-package org.skyshard.coordinator.job;
+package org.skyshard.coordinator.job.store;
 
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,8 @@
-package org.skyshard.coordinator.api;
+package org.skyshard.common.vector;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BatchSource;
-import org.skyshard.common.vector.Vectors;
 
 /** A range of another source's rows. A source that ends before the range does is an error. For one thread. */
 public final class RowRangeSource implements BatchSource {

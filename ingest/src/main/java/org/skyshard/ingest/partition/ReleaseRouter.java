@@ -1,4 +1,4 @@
-package org.skyshard.coordinator.query;
+package org.skyshard.ingest.partition;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -6,9 +6,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -19,36 +19,42 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.executor.api.ChunkRouter;
-import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.storage.pruning.ChunkPruner;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
 
-/** Routes rows to the chunks of a query's release: positions by the chunk map, and IDs through the ID index. */
-final class ReleaseRouter implements ChunkRouter {
+/** Routes rows to the chunks of a query's release and catalogs: positions by the chunk map, and IDs through the ID index. */
+public final class ReleaseRouter implements ChunkRouter {
+    /** Searches an ID index. */
+    public interface KeyLocator {
+        /** Returns the rows of the keys by chunk, with the key of each row. */
+        Map<Integer, ChunkRows> locateKeys(ReleaseManifest manifest, String table, long[] keys)
+                throws InterruptedException;
+    }
+
     /** Sorted keys are sent in ranges, so that each index page is read once and each request is short. */
     private static final int KEYS_PER_REQUEST = 2048;
-
-    private static final int CONCURRENT_REQUEST_COUNT = 16;
 
     private static final LoadingCache<ReleaseManifest, ChunkMap> CHUNK_MAPS =
             Caffeine.newBuilder().weakKeys().maximumSize(16).build(ReleaseRouter::createChunkMap);
 
-    private final PinnedRelease release;
-    private final ChunkSelector selector;
-    private final IdLocator locator;
+    private final QueryManifests manifests;
+    private final KeyLocator locator;
+    private final int concurrentRequestCount;
 
-    ReleaseRouter(PinnedRelease release, ChunkSelector selector, IdLocator locator) {
-        this.release = release;
-        this.selector = selector;
+    public ReleaseRouter(QueryManifests manifests, KeyLocator locator, int concurrentRequestCount) {
+        this.manifests = manifests;
+        this.concurrentRequestCount = concurrentRequestCount;
         this.locator = locator;
     }
 
     @Override
     public void routeRows(ChunkRouting routing, Batch rows, RouteConsumer routes) {
-        TableSchema table = release.getManifest().getSchema().getTable(routing.getTable());
+        TableSchema table =
+                manifests.getManifest(routing.getTable()).getSchema().getTable(routing.getTable());
         if (routing.hasCircle()) {
             routeCircles(table, routing.getCircle(), rows, routes);
         } else {
@@ -57,8 +63,8 @@ final class ReleaseRouter implements ChunkRouter {
     }
 
     private void routeCircles(TableSchema table, ChunkRouting.Circle circle, Batch rows, RouteConsumer routes) {
-        ChunkMap chunkMap = CHUNK_MAPS.get(release.getManifest());
-        ChunkPruner pruner = selector.getPruner(release.getManifest());
+        ReleaseManifest manifest = manifests.getManifest(table.name());
+        ChunkMap chunkMap = CHUNK_MAPS.get(manifest);
         for (int row = 0; row < rows.rowCount(); row++) {
             int currentRow = row;
             Cone cone = ChunkRouter.createCone(circle, rows, row);
@@ -69,7 +75,8 @@ final class ReleaseRouter implements ChunkRouter {
                         cone.ra(), cone.dec(), index, cone.radius(), chunk -> routes.addRoute(currentRow, chunk));
             } else if (cone != null) {
                 // A child row can lie outside its chunk's cell, so the chunks' actual bounds decide.
-                pruner.findRegionChunks(new RowConstraint.Regions(table.name(), List.of(cone)))
+                ChunkPruner.getInstance(manifest)
+                        .findRegionChunks(new RowConstraint.Regions(table.name(), List.of(cone)))
                         .forEach((int chunk) -> routes.addRoute(currentRow, chunk));
             }
         }
@@ -90,7 +97,7 @@ final class ReleaseRouter implements ChunkRouter {
         IntStream.range(0, Math.ceilDiv(keys.length, KEYS_PER_REQUEST))
                 .mapToObj(range -> Arrays.copyOfRange(
                         keys, range * KEYS_PER_REQUEST, Math.min(keys.length, (range + 1) * KEYS_PER_REQUEST)))
-                .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, range -> locateKeys(table, range)))
+                .gather(Gatherers.mapConcurrent(concurrentRequestCount, range -> locateKeys(table, range)))
                 .flatMap(Collection::stream)
                 .forEach(located -> {
                     if (located.getKeysCount() != located.getRowsCount()) {
@@ -110,13 +117,14 @@ final class ReleaseRouter implements ChunkRouter {
 
     private Collection<ChunkRows> locateKeys(TableSchema table, long[] keys) {
         try {
-            return locator.locateKeys(release, table.getSliceTable(), keys).values();
+            return locator.locateKeys(manifests.getManifest(table.name()), table.getSliceTable(), keys)
+                    .values();
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
     }
 
-    private static ChunkMap createChunkMap(ReleaseManifest manifest) {
+    public static ChunkMap createChunkMap(ReleaseManifest manifest) {
         return new ChunkMap(IntStream.range(0, manifest.getChunkCount())
                 .mapToObj(manifest::getChunk)
                 .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))

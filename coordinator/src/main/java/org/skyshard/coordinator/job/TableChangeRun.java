@@ -1,0 +1,109 @@
+package org.skyshard.coordinator.job;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.table.PersonalTables;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.protocol.PersonalTableList;
+import org.skyshard.planner.api.TableChange;
+
+/** What one attempt of a job does for CREATE TABLE or DROP TABLE, beyond running its query. For one thread. */
+final class TableChangeRun {
+    private final JobContext context;
+    private final JobLease lease;
+    private final String user;
+    private final TableChange change;
+
+    /** The user's tables when the attempt began. */
+    private final List<PersonalTableList.Entry> entries;
+
+    /** Refuses a duplicate name or an exhausted quota before the query runs. */
+    TableChangeRun(JobContext context, JobLease lease, String user, TableChange change) {
+        this.context = context;
+        this.lease = lease;
+        this.user = user;
+        this.change = change;
+        entries = context.tables().listCurrentEntries(user);
+        checkAddition(entries, 0);
+    }
+
+    /** Does not block. Tables may be dropped during a long scan, so the other tables' bytes count only in the commit. */
+    void checkQuota(long byteCount) {
+        checkAddition(List.of(), byteCount);
+    }
+
+    private void checkAddition(List<PersonalTableList.Entry> otherTables, long byteCount) {
+        if (change.kind() == TableChange.Kind.CREATE) {
+            context.tables().getDirectory().checkAddition(user, otherTables, change.tableName(), byteCount);
+        }
+    }
+
+    /** Makes the change, and applies {@code completion} to the job's record. */
+    void commitChange(JobResult result, Consumer<JobRecord.Builder> completion) {
+        if (change.kind() == TableChange.Kind.CREATE) {
+            createTable(result, completion);
+        } else {
+            dropTable();
+            lease.updateRecord(completion);
+        }
+    }
+
+    /** The job's uploads are deleted, since they would otherwise last as long as the table. */
+    private void createTable(JobResult result, Consumer<JobRecord.Builder> completion) {
+        JobFiles files = context.files();
+        JobRequest request = files.readRequest(lease.updateRecord(_ -> {}));
+        Payload remainingRequest = files.writePayload(
+                lease.key().getId(), request.toBuilder().clearUploads().build());
+        Set<String> holderIds = new TreeSet<>(remainingRequest.getFile().getHolderIdsList());
+        request.getUploadsList().forEach(upload -> holderIds.addAll(upload.getHolderIdsList()));
+        try {
+            lease.updateRecord(completion.andThen(record -> record.setFormatVersion(JobStore.TABLE_FORMAT_VERSION)
+                    .setTableName(change.tableName())
+                    .addAllFormerHolderIds(holderIds)
+                    .addAllFormerHolderIds(record.getRequest().getFile().getHolderIdsList())
+                    .setRequest(remainingRequest)));
+        } catch (SkyshardException e) {
+            if (e.getCode() == ErrorCode.INVALID_QUERY || e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+                result.getPartsList().forEach(files::deleteFile);
+            }
+            throw e;
+        }
+        request.getUploadsList().forEach(upload -> Thread.startVirtualThread(() -> files.deleteFile(upload)));
+    }
+
+    private void dropTable() {
+        String jobId = lease.updateRecord(record -> TableDirectory.findEntry(entries, change.tableName())
+                        .filter(_ -> record.getDroppedJobId().isEmpty())
+                        .ifPresent(entry -> record.setDroppedJobId(entry.getJobId())))
+                .getDroppedJobId();
+        if (jobId.isEmpty()) {
+            if (change.kind() == TableChange.Kind.DROP) {
+                throw PersonalTables.createUnknownTable(change.tableName(), entries);
+            }
+            return;
+        }
+        try {
+            context.store()
+                    .updateRecord(
+                            jobId,
+                            record -> record.setDeleted(true)
+                                    .setDestructionTime(context.clock().getMillis()));
+        } catch (SkyshardException e) {
+            // NOT_FOUND means that the tombstone of an earlier attempt has been swept.
+            if (e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
+    }
+}

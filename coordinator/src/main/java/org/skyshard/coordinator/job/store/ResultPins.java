@@ -1,0 +1,42 @@
+package org.skyshard.coordinator.job.store;
+
+import java.util.UUID;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+
+/**
+ * The queries that read each job's result. A reader adds its pin before it checks for a tombstone, and the sweeper checks for
+ * pins after it has read the tombstone, so a result that a query reads is never deleted.
+ */
+public record ResultPins(MetadataStore metadata) {
+    private static final String ROOT = "/result-pins";
+
+    /** The hash of the user, with which a job ID starts, keeps directories small. */
+    private static String getDirectoryPath(String jobId) {
+        return ROOT + "/" + jobId.replaceFirst("-", "/");
+    }
+
+    /** Returns the path of an active job's durable pin. */
+    static String getPinPath(String jobId, String readerId) {
+        return getDirectoryPath(jobId) + "/" + readerId;
+    }
+
+    /** Adds a pin that lasts until it is closed, or until this coordinator's session expires. */
+    public Subscription addEphemeralPin(String jobId) {
+        return metadata.createEphemeral(getPinPath(jobId, UUID.randomUUID().toString()), new byte[0]);
+    }
+
+    /** Returns false if the result is pinned. Call it only for a job that is deleted. */
+    public boolean deleteDirectory(String jobId) {
+        try {
+            if (metadata.getValue(getDirectoryPath(jobId)).isPresent()) {
+                metadata.commit(new MetadataOperation.Delete(getDirectoryPath(jobId), MetadataOperation.ANY_VERSION));
+            }
+            return true;
+        } catch (CommitConflictException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package org.skyshard.coordinator.job.table;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.SchemaNames;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.PersonalTableList;
+import org.skyshard.coordinator.query.UserTables;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resolves the tables of {@code mydb} and {@code myjobs}. A personal table is the result of the job that created it, so the
+ * job system replicates, repairs and deletes it. Thread-safe.
+ */
+public final class PersonalTables implements UserTables {
+    private static final Logger LOG = LoggerFactory.getLogger(PersonalTables.class);
+    private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
+
+    private final NodeRuntime runtime;
+    private final JobStore store;
+    private final TableDirectory directory;
+    private final ResultPins pins;
+    private final ResultTables results;
+    private final Function<QueryRequest, QueryResult> jobRunner;
+
+    /** {@code jobRunner} runs a request as a job, and waits for its result. */
+    public PersonalTables(
+            NodeRuntime runtime,
+            JobStore store,
+            JobFiles files,
+            TableDirectory directory,
+            Function<QueryRequest, QueryResult> jobRunner) {
+        this.runtime = runtime;
+        this.store = store;
+        this.directory = directory;
+        this.jobRunner = jobRunner;
+        pins = new ResultPins(runtime.getMetadataStore());
+        results = new ResultTables(store, files, runtime.getConfiguration().memoryBytes() / HEAP_BYTES_PER_CACHE_BYTE);
+    }
+
+    public static SkyshardException createUnknownTable(String name, List<PersonalTableList.Entry> entries) {
+        return new SkyshardException(
+                ErrorCode.INVALID_QUERY,
+                "unknown table " + SchemaNames.MYDB + "." + name + "; available: "
+                        + (entries.isEmpty()
+                                ? "none"
+                                : String.join(", ", Lists.transform(entries, PersonalTableList.Entry::getName))));
+    }
+
+    /** Returns what a client gets as the result of a CREATE TABLE job. */
+    public static QueryResult describeCreation(JobRecord record) {
+        List<ColumnSchema> columns = List.of(
+                new ColumnSchema("table_name", DataType.VARCHAR),
+                new ColumnSchema("row_count", DataType.BIGINT),
+                new ColumnSchema("byte_count", DataType.BIGINT));
+        return SynchronousJobs.createResult(
+                record.getRelease(),
+                columns,
+                Batches.fromRows(
+                        Lists.transform(columns, ColumnSchema::type),
+                        List.of(List.of(
+                                SchemaNames.MYDB + "." + record.getTableName(),
+                                record.getRowCount(),
+                                record.getByteCount()))));
+    }
+
+    public TableDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the user's tables with every change that was acknowledged before this call. */
+    public List<PersonalTableList.Entry> listCurrentEntries(String user) {
+        store.awaitWriteBarrier();
+        return directory.listEntries(user);
+    }
+
+    @Override
+    public PinnedTable pinTable(QueryRequest request, String queryId, String schemaName, String tableName) {
+        String qualifiedName = schemaName + "." + tableName.toLowerCase(Locale.ROOT);
+        if (schemaName.equals(SchemaNames.MYJOBS)) {
+            checkJobResult(request.user(), tableName);
+            return pinResult(tableName, qualifiedName);
+        }
+        request.role().checkPersonalTables();
+        List<PersonalTableList.Entry> entries = listCurrentEntries(request.user());
+        String jobId = TableDirectory.findEntry(entries, tableName)
+                .orElseThrow(() -> createUnknownTable(tableName, entries))
+                .getJobId();
+        // A job's next owner reads the files again, so a job pins even a cached table.
+        return results.findCachedTable(jobId)
+                .filter(_ -> !JobIds.isValid(queryId))
+                .orElseGet(() -> pinResult(jobId, qualifiedName));
+    }
+
+    private void checkJobResult(String user, String jobId) {
+        store.awaitWriteBarrier();
+        JobRecord record = store.findRecord(jobId)
+                .filter(found -> JobStore.isVisible(found) && found.getUser().equals(user))
+                .orElseThrow(
+                        () -> new SkyshardException(ErrorCode.INVALID_QUERY, "user " + user + " has no job " + jobId));
+        if (record.getPhase() != JobRecord.Phase.COMPLETED) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_QUERY, "job " + jobId + " has no result in phase " + record.getPhase());
+        }
+        if (TableDirectory.holdsTable(record)) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_QUERY,
+                    "the rows of job " + jobId + " are the table " + SchemaNames.MYDB + "." + record.getTableName());
+        }
+    }
+
+    private PinnedTable pinResult(String jobId, String qualifiedName) {
+        Subscription pin = pins.addEphemeralPin(jobId);
+        // The query's own thread may be interrupted, and need not wait for the quorum.
+        Subscription unpinning = () -> Thread.startVirtualThread(() -> removePin(jobId, pin));
+        try {
+            JobRecord record = store.findRecord(jobId)
+                    .filter(found -> !found.getDeleted())
+                    .orElseThrow(() -> createDroppedTable(qualifiedName));
+            return results.openTable(record, qualifiedName, unpinning);
+        } catch (RuntimeException | Error e) {
+            unpinning.close();
+            throw e;
+        }
+    }
+
+    private void removePin(String jobId, Subscription pin) {
+        try {
+            pin.close();
+            if (store.findRecord(jobId).isEmpty()) {
+                pins.deleteDirectory(jobId);
+            }
+        } catch (SkyshardException e) {
+            LOG.warn("cannot remove a pin on the result of job {}: {}", jobId, e.getMessage());
+        }
+    }
+
+    @Override
+    public PinnedTable reopenTable(String jobId, String qualifiedName) {
+        return results.openTable(
+                store.findRecord(jobId).orElseThrow(() -> createDroppedTable(qualifiedName)), qualifiedName, () -> {});
+    }
+
+    private static SkyshardException createDroppedTable(String qualifiedName) {
+        return new SkyshardException(ErrorCode.INVALID_QUERY, "table " + qualifiedName + " was dropped");
+    }
+
+    /** Lists nothing without a quorum, so that the schemas of the releases stay available. */
+    @Override
+    public List<TableSchema> listPersonalTables(String user, UserRole role) {
+        if (role == UserRole.ANONYMOUS || !runtime.getMembership().isConnected()) {
+            return List.of();
+        }
+        return Concurrency.mapInParallel(
+                        listCurrentEntries(user),
+                        entry -> store.findRecord(entry.getJobId())
+                                .filter(TableDirectory::holdsTable)
+                                .map(this::describeTable))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** A table whose replicas are unreachable is listed without columns. */
+    private TableSchema describeTable(JobRecord record) {
+        try {
+            return results.describeTable(record, record.getTableName());
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            return ResultTables.createSchema(record, record.getTableName(), List.of());
+        }
+    }
+
+    @Override
+    public QueryResult executeTableChange(QueryRequest request) {
+        return jobRunner.apply(request);
+    }
+}

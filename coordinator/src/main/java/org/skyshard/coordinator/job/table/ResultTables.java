@@ -1,0 +1,169 @@
+package org.skyshard.coordinator.job.table;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.coordinator.job.store.StoredTables;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.query.UserTables;
+import org.skyshard.coordinator.tapschema.AttachedTables;
+import org.skyshard.exchange.protocol.StoredRows;
+
+/** Opens the results of jobs as tables. A small one is held in memory like an upload; workers scan the others. Thread-safe. */
+final class ResultTables {
+    /** Equal on all coordinators, since a job's next owner continues with the same plan. */
+    private static final long MAXIMUM_ATTACHED_BYTES = 10 << 20;
+
+    private static final long MAXIMUM_ATTACHED_ROW_COUNT = 100_000;
+
+    /** How soon a running query learns of the replicas that a repair has written. */
+    private static final Duration LOCATION_LIFETIME = Duration.ofSeconds(5);
+
+    private final JobStore store;
+    private final JobFiles files;
+
+    /** By job ID. Results are immutable, so no entry goes stale. */
+    private final AsyncCache<String, AttachedTable> smallTables;
+
+    ResultTables(JobStore store, JobFiles files, long cacheBytes) {
+        this.store = store;
+        this.files = files;
+        smallTables = Caffeine.newBuilder()
+                .executor(Thread::startVirtualThread)
+                .maximumWeight(cacheBytes)
+                .<String, AttachedTable>weigher((_, table) -> estimateHeapBytes(table))
+                .buildAsync();
+    }
+
+    /** {@code unpinning} runs when the table is closed. */
+    private record OpenTable(String jobId, AttachedTable table, Supplier<ResultBlocks> blocks, Subscription unpinning)
+            implements UserTables.PinnedTable {
+        @Override
+        public String getJobId() {
+            return jobId;
+        }
+
+        @Override
+        public AttachedTable getTable() {
+            return table;
+        }
+
+        @Override
+        public StoredRows locateRows(long firstRow, long rowCount) {
+            return blocks.get().selectRows(firstRow, rowCount);
+        }
+
+        @Override
+        public void close() {
+            unpinning.close();
+        }
+    }
+
+    /** Returns a table that is in memory, and so needs no pin. */
+    Optional<UserTables.PinnedTable> findCachedTable(String jobId) {
+        return Optional.ofNullable(smallTables.synchronous().getIfPresent(jobId))
+                .map(table -> new OpenTable(
+                        jobId,
+                        table,
+                        () -> {
+                            throw new IllegalStateException("the result of job " + jobId + " is attached");
+                        },
+                        () -> {}));
+    }
+
+    UserTables.PinnedTable openTable(JobRecord record, String qualifiedName, Subscription unpinning) {
+        AttachedTable table =
+                record.getByteCount() <= MAXIMUM_ATTACHED_BYTES && record.getRowCount() <= MAXIMUM_ATTACHED_ROW_COUNT
+                        ? loadTable(record, qualifiedName)
+                        : new AttachedTable(describeTable(record, qualifiedName), List.of());
+        // A refresh runs in the background, because the scheduler that asks for the blocks must not wait.
+        LoadingCache<String, ResultBlocks> blocks = Caffeine.newBuilder()
+                .executor(Thread::startVirtualThread)
+                .refreshAfterWrite(LOCATION_LIFETIME)
+                .build(id ->
+                        new ResultBlocks(files.readResult(store.findRecord(id).orElse(record))));
+        blocks.put(record.getId(), new ResultBlocks(files.readResult(record)));
+        return new OpenTable(record.getId(), table, () -> blocks.get(record.getId()), unpinning);
+    }
+
+    TableSchema describeTable(JobRecord record, String name) {
+        return createSchema(
+                record,
+                name,
+                StoredTables.decodeColumns(files.readResult(record).getColumnsList()));
+    }
+
+    static TableSchema createSchema(JobRecord record, String name, List<ColumnSchema> columns) {
+        String description = "Created " + Instant.ofEpochSecond(record.getEndTime() / 1000)
+                + (record.getManifestHash().isEmpty() ? "" : " from release " + record.getRelease()) + "; "
+                + record.getByteCount() + " bytes";
+        ColumnStatistics statistics = new ColumnStatistics(
+                0,
+                Double.NEGATIVE_INFINITY,
+                Double.POSITIVE_INFINITY,
+                record.getRowCount(),
+                record.getByteCount() / Math.max(1, columns.size()));
+        return new TableSchema(
+                name,
+                TableKind.RESULT,
+                description,
+                columns,
+                TableSchema.NO_COLUMN,
+                TableSchema.NO_COLUMN,
+                TableSchema.NO_COLUMN,
+                "",
+                record.getRowCount(),
+                Collections.nCopies(columns.size(), statistics));
+    }
+
+    private AttachedTable loadTable(JobRecord record, String qualifiedName) {
+        try {
+            return smallTables
+                    .get(record.getId(), _ -> readTable(record, qualifiedName))
+                    .get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private AttachedTable readTable(JobRecord record, String qualifiedName) {
+        JobResult result = files.readResult(record);
+        List<Batch> batches = new ArrayList<>();
+        try (BatchSource rows = ResultBlocks.openRows(files, result, 0, record.getRowCount())) {
+            for (Batch batch; (batch = rows.readBatch()) != null; ) {
+                batches.add(Batches.copy(batch));
+            }
+        }
+        return AttachedTables.createTable(qualifiedName, StoredTables.decodeColumns(result.getColumnsList()), batches);
+    }
+
+    private static int estimateHeapBytes(AttachedTable table) {
+        return Ints.saturatedCast(table.batches().stream()
+                        .mapToLong(Batches::getByteSize)
+                        .sum()
+                + 256L * table.schema().columns().size() * (1 + table.batches().size()));
+    }
+}

@@ -1,0 +1,71 @@
+package org.skyshard.coordinator.job.table;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.RowRangeSource;
+import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobService;
+import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.query.StreamedResult;
+
+/** Runs a synchronous statement that must be durable as a job, which is deleted afterwards. Its result is one row. */
+public record SynchronousJobs(JobService jobs) {
+    private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
+
+    static QueryResult createResult(String release, List<ColumnSchema> columns, Batch rows) {
+        return new StreamedResult(
+                release,
+                columns,
+                rows.rowCount(),
+                false,
+                (firstRow, rowCount) -> new RowRangeSource(BatchSource.of(List.of(rows)), firstRow, rowCount),
+                () -> {});
+    }
+
+    /** An interrupt aborts the job. */
+    public QueryResult runJob(QueryRequest request) {
+        Map<String, String> parameters = new HashMap<>(Map.of("QUERY", request.sql()));
+        if (!request.defaultRelease().isEmpty()) {
+            parameters.put("RELEASE", request.defaultRelease());
+        }
+        JobStatus job = jobs.createJob(request.user(), request.role(), parameters, request.uploads(), true);
+        String jobId = job.id();
+        try {
+            while (!job.phase().isFinal()) {
+                job = jobs.waitForPhaseChange(jobId, job.phase(), WAIT_INTERVAL);
+            }
+            if (job.phase() != JobPhase.COMPLETED) {
+                throw Objects.requireNonNullElseGet(
+                        job.error(), () -> new SkyshardException(ErrorCode.CANCELLED, "job " + jobId + " was aborted"));
+            }
+            try (QueryResult result = jobs.openResult(jobId);
+                    BatchSource rows = result.openRows()) {
+                return createResult(
+                        result.getRelease(),
+                        result.getColumns(),
+                        Batches.copy(Objects.requireNonNull(rows.readBatch())));
+            }
+        } finally {
+            Thread.startVirtualThread(() -> deleteJob(jobId));
+        }
+    }
+
+    private void deleteJob(String jobId) {
+        try {
+            jobs.deleteJob(jobId);
+        } catch (SkyshardException _) {
+            // The job is deleted already, or expires instead.
+        }
+    }
+}

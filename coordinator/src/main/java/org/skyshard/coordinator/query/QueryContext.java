@@ -1,0 +1,146 @@
+package org.skyshard.coordinator.query;
+
+import com.google.common.base.Strings;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.SchemaNames;
+import org.skyshard.coordinator.api.PinnedVersions;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.planner.api.PlanningContext;
+
+/** Resolves the names of one query, and pins what they denote in {@code sources}. Non-empty {@code earlierVersions} take precedence. */
+record QueryContext(
+        NodeRuntime runtime,
+        TapSchemaCache tapSchema,
+        UserTables userTables,
+        QueryRequest request,
+        String queryId,
+        PinnedVersions earlierVersions,
+        QuerySources sources)
+        implements PlanningContext {
+    @Override
+    public List<String> getReleaseNames() {
+        if (earlierVersions.isEmpty()) {
+            return listVisibleNames(false);
+        }
+        return earlierVersions.manifestHash().isEmpty() ? List.of() : List.of(earlierVersions.releaseName());
+    }
+
+    @Override
+    public List<String> getCatalogNames() {
+        return earlierVersions.isEmpty()
+                ? listVisibleNames(true)
+                : List.copyOf(earlierVersions.catalogHashes().keySet());
+    }
+
+    private List<String> listVisibleNames(boolean external) {
+        return runtime.getReleaseCatalog().listReleases().stream()
+                .filter(release -> release.external() == external)
+                .filter(release -> release.state() == ReleaseState.PUBLISHED
+                        || (release.state() == ReleaseState.STAGED && request.role() == UserRole.OPERATOR))
+                .map(ReleaseStatus::name)
+                .toList();
+    }
+
+    @Override
+    public ReleaseSchema pinRelease(@Nullable String name) {
+        if (sources.release == null) {
+            sources.release = openPin(
+                    name == null ? Strings.emptyToNull(request.defaultRelease()) : name,
+                    earlierVersions.manifestHash());
+        }
+        ReleaseSchema schema = sources.release.getManifest().getSchema();
+        if (schema.external()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "RELEASE must name a survey release, but " + schema.name() + " is an external catalog");
+        }
+        return schema;
+    }
+
+    @Override
+    public ReleaseSchema pinCatalog(String name) {
+        return sources.catalogs
+                .computeIfAbsent(
+                        name, _ -> openPin(name, earlierVersions.catalogHashes().getOrDefault(name, "")))
+                .getManifest()
+                .getSchema();
+    }
+
+    private PinnedRelease openPin(@Nullable String name, String earlierHash) {
+        ReleaseCatalog catalog = runtime.getReleaseCatalog();
+        if (!earlierHash.isEmpty()) {
+            return catalog.pinReleaseByHash(earlierHash);
+        }
+        return name != null && request.role() == UserRole.OPERATOR
+                ? catalog.pinStagedRelease(name)
+                : catalog.pinRelease(name);
+    }
+
+    @Override
+    public AttachedTable pinUserTable(String schemaName, String tableName) {
+        AttachedTable table = sources.userTables
+                .computeIfAbsent(schemaName + "." + tableName.toLowerCase(Locale.ROOT), name -> {
+                    String earlierJobId = earlierVersions.resultJobIds().get(name);
+                    return earlierJobId == null
+                            ? userTables.pinTable(request, queryId, schemaName, tableName)
+                            : userTables.reopenTable(earlierJobId, name);
+                })
+                .getTable();
+        sources.attachedTables.put(table.schema().name(), table);
+        return table;
+    }
+
+    @Override
+    public List<AttachedTable> getAttachedTables(String schemaName) {
+        List<AttachedTable> tables = schemaName.equals(SchemaNames.TAP_SCHEMA)
+                ? tapSchema.getTables(userTables.listPersonalTables(request.user(), request.role()))
+                : schemaName.equals(SchemaNames.TAP_UPLOAD) ? request.uploads() : List.of();
+        tables.forEach(table -> sources.attachedTables.put(table.schema().name(), table));
+        return tables;
+    }
+
+    /** Counts the placement's workers where it can, so that a failure does not change the plan of a resumed job. */
+    @Override
+    public int getWorkerCount() {
+        return Math.max(
+                1,
+                sources.release == null
+                        ? runtime.getMembership().getWorkers().size()
+                        : sources.release.getPlacement().getWorkerIds().size());
+    }
+
+    @Override
+    public int getCoreCount() {
+        return getWorkerCount()
+                * runtime.getMembership().getWorkers().stream()
+                        .mapToInt(NodeInfo::coreCount)
+                        .max()
+                        .orElse(1);
+    }
+
+    @Override
+    public long getWorkerMemoryBytes() {
+        return runtime.getMembership().getWorkers().stream()
+                .mapToLong(NodeInfo::memoryBytes)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public long getRandomSeed() {
+        return queryId.hashCode();
+    }
+}

@@ -1,0 +1,125 @@
+package org.skyshard.coordinator.query;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.coordinator.api.PinnedVersions;
+import org.skyshard.coordinator.schedule.ChunkReplicas;
+import org.skyshard.coordinator.schedule.StageSource;
+import org.skyshard.exchange.protocol.StoredRows;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
+import org.skyshard.storage.release.QueryManifests;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/** The release, external catalogs and other tables that one query reads. Planning adds them; closing unpins them. */
+public final class QuerySources implements AutoCloseable {
+    final Map<String, PinnedRelease> catalogs = new TreeMap<>();
+    final Map<String, UserTables.PinnedTable> userTables = new TreeMap<>();
+
+    /** The tables of kinds ATTACHED and RESULT. */
+    final Map<String, AttachedTable> attachedTables = new HashMap<>();
+
+    @Nullable
+    PinnedRelease release;
+
+    /** A release's pin, with a manifest that includes value-added tables. */
+    private record ExtendedRelease(PinnedRelease pin, ReleaseManifest manifest) implements PinnedRelease {
+        @Override
+        public ReleaseManifest getManifest() {
+            return manifest;
+        }
+
+        @Override
+        public Placement getPlacement() {
+            return pin.getPlacement();
+        }
+
+        @Override
+        public boolean isDeleted() {
+            return pin.isDeleted();
+        }
+
+        @Override
+        public void close() {
+            pin.close();
+        }
+    }
+
+    public PinnedVersions getVersions() {
+        return new PinnedVersions(
+                release == null ? "" : release.getManifest().getName(),
+                release == null ? "" : release.getManifest().getHash(),
+                Maps.transformValues(catalogs, catalog -> catalog.getManifest().getHash()),
+                Maps.transformValues(userTables, UserTables.PinnedTable::getJobId));
+    }
+
+    /** Returns the release, if any, and the catalogs. */
+    List<PinnedRelease> listReleases() {
+        List<PinnedRelease> releases = new ArrayList<>(catalogs.values());
+        if (release != null) {
+            releases.addFirst(release);
+        }
+        return releases;
+    }
+
+    QueryManifests getManifests() {
+        return new QueryManifests(Lists.transform(listReleases(), PinnedRelease::getManifest));
+    }
+
+    /** Returns the release or catalog whose units hold a table; see {@link QueryManifests#getManifest}. */
+    PinnedRelease getRelease(String table) {
+        if (release != null && catalogs.isEmpty()) {
+            return release;
+        }
+        ReleaseManifest manifest = getManifests().getManifest(table);
+        return new ExtendedRelease(
+                Objects.requireNonNull(catalogs.getOrDefault(manifest.getName(), release)), manifest);
+    }
+
+    TableSchema getTable(String name) {
+        AttachedTable table = attachedTables.get(name);
+        return table != null
+                ? table.schema()
+                : getRelease(name).getManifest().getSchema().getTable(name);
+    }
+
+    StageSource createStageSource(Stage stage) {
+        List<String> hashes = new ArrayList<>(
+                Lists.transform(listReleases(), pin -> pin.getManifest().getHash()));
+        ChunkReplicas replicas = new PlacedReplicas(Suppliers.memoize(() -> getRelease(stage.getSliceTable())));
+        if (stage.getKind() == Stage.Kind.CHUNKS) {
+            ReleaseManifest manifest = getRelease(stage.getSliceTable()).getManifest();
+            Collections.swap(hashes, 0, hashes.indexOf(manifest.getHash()));
+            return new StageSource(manifest.getName(), hashes, replicas, null);
+        }
+        Scan scan = Stages.findResultScan(stage).orElse(null);
+        return new StageSource(
+                "", hashes, replicas, scan == null ? null : unit -> locateUnit(scan, unit, stage.getUnitCount()));
+    }
+
+    private StoredRows locateUnit(Scan scan, int unit, int unitCount) {
+        long firstRow = Stages.getFirstRow(scan, unit, unitCount);
+        return Objects.requireNonNull(userTables.get(scan.getTable()))
+                .locateRows(firstRow, Stages.getFirstRow(scan, unit + 1, unitCount) - firstRow);
+    }
+
+    @Override
+    public void close() {
+        listReleases().forEach(PinnedRelease::close);
+        userTables.values().forEach(UserTables.PinnedTable::close);
+    }
+}

@@ -1,0 +1,38 @@
+package org.skyshard.coordinator.query;
+
+import java.util.List;
+import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.exchange.protocol.StoredRows;
+
+/** The personal tables and job results that queries can read. Thread-safe. */
+public interface UserTables {
+    /** A table whose rows stay readable until it is closed. */
+    interface PinnedTable extends AutoCloseable {
+        /** Returns the ID of the job whose result holds the rows. */
+        String getJobId();
+
+        AttachedTable getTable();
+
+        /** Returns the current locations of rows of a table of kind RESULT. */
+        StoredRows locateRows(long firstRow, long rowCount);
+
+        @Override
+        void close();
+    }
+
+    /** Pins a table of schema {@code mydb} or {@code myjobs}. Throws INVALID_QUERY if the user has no such table. */
+    PinnedTable pinTable(QueryRequest request, String queryId, String schemaName, String tableName);
+
+    /** Opens the result of a job, on which the caller holds a durable pin, as the table {@code qualifiedName}. */
+    PinnedTable reopenTable(String jobId, String qualifiedName);
+
+    /** Returns the user's personal tables, with unqualified names. */
+    List<TableSchema> listPersonalTables(String user, UserRole role);
+
+    /** Runs CREATE TABLE or DROP TABLE, and waits for its result. */
+    QueryResult executeTableChange(QueryRequest request);
+}

@@ -1,0 +1,22 @@
+package org.skyshard.coordinator.schedule;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.exchange.protocol.StoredRows;
+
+/**
+ * The stored data that one stage reads.
+ *
+ * @param manifestHashes all that the query pins, starting with that of the stage's chunks
+ * @param storedRows returns the rows of a unit of the stage's RESULT scan; null if it has none
+ */
+public record StageSource(
+        String releaseName,
+        List<String> manifestHashes,
+        ChunkReplicas replicas,
+        @Nullable IntFunction<StoredRows> storedRows) {
+    String getManifestHash() {
+        return manifestHashes.isEmpty() ? "" : manifestHashes.getFirst();
+    }
+}

@@ -1,0 +1,74 @@
+package org.skyshard.worker;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.exchange.protocol.ChunkRowsList;
+import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.task.UnindexedIds;
+import org.skyshard.ingest.partition.ReleaseRouter;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/** Searches the ID index on other workers, for a stage that routes rows by ID. A failure is never "no such ID". Thread-safe. */
+record PeerIdLocator(NodeRuntime runtime) implements ReleaseRouter.KeyLocator {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+    @Override
+    public Map<Integer, ChunkRows> locateKeys(ReleaseManifest manifest, String table, long[] keys) {
+        Map<Integer, LocateIdsRequest.Builder> requestsByShard = new HashMap<>();
+        for (long key : keys) {
+            requestsByShard
+                    .computeIfAbsent(
+                            manifest.getIndexUnit(table, key),
+                            _ -> LocateIdsRequest.newBuilder()
+                                    .setManifestHash(manifest.getHash())
+                                    .setTable(table)
+                                    .setReturnsKeys(true))
+                    .addKeys(key);
+        }
+        Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();
+        requestsByShard.forEach((shard, request) -> {
+            for (ChunkRows rows : searchShard(shard, request.build()).getChunksList()) {
+                rowsByChunk.merge(
+                        rows.getChunk(),
+                        rows,
+                        (first, second) -> first.toBuilder().mergeFrom(second).build());
+            }
+        });
+        return UnindexedIds.addLocations(manifest, table, keys, rowsByChunk);
+    }
+
+    private ChunkRowsList searchShard(int shard, LocateIdsRequest request) {
+        String lastError = "";
+        for (String workerId : runtime.getWorkerReleases()
+                .getPlacement(request.getManifestHash())
+                .getReplicas(shard)) {
+            try {
+                NodeInfo worker = runtime.getMembership().findNode(workerId).orElse(null);
+                if (worker != null) {
+                    return RpcErrors.invokeCall(() -> ChunkServiceGrpc.newBlockingStub(
+                                    runtime.getChannels().getChannel(worker, Lane.BULK))
+                            .withDeadlineAfter(CALL_TIMEOUT)
+                            .locateIds(request));
+                }
+            } catch (SkyshardException e) {
+                if (!e.getCode().isRetryable()) {
+                    throw e;
+                }
+                lastError = " (last error: " + e.getMessage() + ")";
+            }
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "the ID index of " + request.getTable() + " has no reachable replica of index chunk " + shard
+                        + lastError);
+    }
+}
