@@ -34,6 +34,12 @@ final class Checkpointer {
     private static final long MINIMUM_ELAPSED_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int ELAPSED_PER_INTERVAL = 200;
 
+    /**
+     * A job saves at most this many bytes for each second of its age. Short scans on many workers would otherwise send
+     * megabytes of partials to every holder just before they end, on the link that lookups use.
+     */
+    private static final long BYTES_PER_SECOND = 512 << 10;
+
     /** Each write holds its permit this long, which limits a coordinator to ten checkpoints per second. */
     private static final Duration MINIMUM_WRITE_DURATION = Duration.ofMillis(400);
 
@@ -52,6 +58,7 @@ final class Checkpointer {
     private volatile long savedVersion;
     private volatile long savedUnitCount = -1;
     private volatile long savedNanos = System.nanoTime();
+    private long earliestElapsedNanos = MINIMUM_ELAPSED_NANOS;
     private @Nullable SavedState suspendedState;
 
     Checkpointer(JobContext context, JobLease lease) {
@@ -122,7 +129,7 @@ final class Checkpointer {
         long elapsedNanos = execution.getElapsedNanos();
         PendingWrite waiting = pending.get();
         if (version == savedVersion
-                || elapsedNanos < MINIMUM_ELAPSED_NANOS
+                || elapsedNanos < earliestElapsedNanos
                 || System.nanoTime() - savedNanos
                         < Math.clamp(
                                 elapsedNanos / ELAPSED_PER_INTERVAL, MINIMUM_INTERVAL_NANOS, MAXIMUM_INTERVAL_NANOS)) {
@@ -130,7 +137,12 @@ final class Checkpointer {
         }
         // A write that has waited for its permit saves the latest state.
         if (waiting == null || waiting.ledgerVersion() != version) {
-            pending.set(new PendingWrite(new SavedState(plan, execution.createSnapshot()), version, acceptedUnitCount));
+            ExecutionSnapshot snapshot = execution.createSnapshot();
+            earliestElapsedNanos = TimeUnit.SECONDS.toNanos(snapshot.getSerializedSize()) / BYTES_PER_SECOND;
+            if (elapsedNanos < earliestElapsedNanos) {
+                return;
+            }
+            pending.set(new PendingWrite(new SavedState(plan, snapshot), version, acceptedUnitCount));
         }
         if (!writing && context.runtime().getMembership().isConnected()) {
             writing = true;
