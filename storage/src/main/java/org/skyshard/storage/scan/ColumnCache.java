@@ -14,17 +14,19 @@ import org.skyshard.storage.release.ReleaseManifest;
 /**
  * Chooses the columns that scans read through the page cache; the others bypass it. A cyclic scan would evict every page
  * of an LRU cache before its next use. If the recently scanned columns do not all fit, this class therefore admits only those
- * that are read most often, which save the most bytes for their size. Thread-safe.
+ * that the most scans use. A scan of those and a few other columns then needs no pass over all columns. Thread-safe.
  */
 public final class ColumnCache {
     private static final long SELECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final double COMPLETE_SHARE = 0.9;
     /** The rest is for the pages of lookups and for temporary files. */
-    private static final double PARTIAL_SHARE = 0.6;
+    private static final double PARTIAL_SHARE = 0.85;
+    /** The capacity fluctuates, so a column stays admitted while it exceeds the free space by at most this share. */
+    private static final double TOLERATED_EXCESS_SHARE = 0.05;
     /** Replacing a column costs one pass over it, so a small difference in use does not justify it. */
     private static final double ADMITTED_COLUMN_FACTOR = 1.5;
 
-    private static final double MINIMUM_PASS_COUNT = 0.02;
+    private static final double MINIMUM_SCAN_COUNT = 0.02;
 
     private record Key(String directory, String table, int column) {}
 
@@ -33,8 +35,8 @@ public final class ColumnCache {
         final int index;
         private final double bytesPerChunk;
         private int chunkCount = 1;
-        /** How often the column was read whole, with older reads decayed; 0 if it is not in use. */
-        private double passCount;
+        /** How many scans used the whole column, with older ones decayed; 0 if it is not in use. */
+        private double scanCount;
 
         private volatile double missRate = 1;
         private volatile boolean admitted;
@@ -63,8 +65,8 @@ public final class ColumnCache {
         }
     }
 
-    /** {@code missedBytes} of the column's {@code byteCount} waited for the disk or for a rate limit. */
-    record Use(Column column, long byteCount, long missedBytes) {}
+    /** {@code scanCount} scans share {@code byteCount} bytes, of which {@code missedBytes} count in the miss rate. */
+    record Use(Column column, int scanCount, long byteCount, long missedBytes) {}
 
     private final LongSupplier capacityBytes;
     private final LongSupplier clock;
@@ -98,8 +100,8 @@ public final class ColumnCache {
     synchronized void prepareUse(List<Column> used) {
         boolean due = clock.getAsLong() - selectionNanos > SELECTION_INTERVAL_NANOS;
         for (Column column : used) {
-            due |= column.passCount == 0;
-            column.passCount = Math.max(column.passCount, 2 * MINIMUM_PASS_COUNT);
+            due |= column.scanCount == 0;
+            column.scanCount = Math.max(column.scanCount, 2 * MINIMUM_SCAN_COUNT);
         }
         if (due) {
             selectionNanos = clock.getAsLong();
@@ -110,7 +112,7 @@ public final class ColumnCache {
     synchronized void recordUses(List<Use> uses) {
         for (Use use : uses) {
             Column column = use.column;
-            column.passCount += use.byteCount / column.getBytes();
+            column.scanCount += use.scanCount * use.byteCount / column.getBytes();
             undecayedBytes += use.byteCount;
             if (use.byteCount > 0) {
                 double previousRate = column.missRate;
@@ -131,22 +133,23 @@ public final class ColumnCache {
 
     private void selectColumns() {
         List<Column> ranking = columns.values().stream()
-                .filter(column -> column.passCount > 0)
+                .filter(column -> column.scanCount > 0)
                 .sorted(Comparator.comparingDouble(
-                        column -> -column.passCount * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
+                        column -> -column.scanCount * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
                 .toList();
         double usedBytes = ranking.stream().mapToDouble(Column::getBytes).sum();
         long capacity = capacityBytes.getAsLong();
         complete = usedBytes <= COMPLETE_SHARE * capacity;
         double freeBytes = PARTIAL_SHARE * capacity;
         for (Column column : ranking) {
-            column.admitted = complete || column.getBytes() <= freeBytes;
+            double excessBytes = column.getBytes() - freeBytes;
+ column.admitted = complete || excessBytes <= (column.admitted ? Math.min(TOLERATED_EXCESS_SHARE * capacity, freeBytes) : 0);
             freeBytes -= column.admitted ? column.getBytes() : 0;
         }
         if (undecayedBytes > 2 * usedBytes) {
             undecayedBytes = 0;
             ranking.forEach(
-                    column -> column.passCount = column.passCount < 2 * MINIMUM_PASS_COUNT ? 0 : column.passCount / 2);
+                    column -> column.scanCount = column.scanCount < 2 * MINIMUM_SCAN_COUNT ? 0 : column.scanCount / 2);
         }
     }
 }

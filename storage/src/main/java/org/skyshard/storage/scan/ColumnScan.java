@@ -35,6 +35,7 @@ final class ColumnScan implements ChunkScan {
     private final List<ScanDemand> demands;
     private final List<BitSet> rowsByDemand = new ArrayList<>();
     private final List<SliceGroup> segments = new ArrayList<>();
+    private final Map<String, int[]> scanCountsByTable = new HashMap<>();
     private final long segmentByteLimit;
     private long seekCount;
 
@@ -193,16 +194,28 @@ final class ColumnScan implements ChunkScan {
         loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
         List<ColumnCache.Column> columns = store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, 0);
         store.columnCache.prepareUse(columns);
+        int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {
             boolean whole = wholeColumns.get(column.index);
             List<Extent> extents = findExtents(directory, column.index, whole ? allRows : sliceRows);
-            segment.addColumn(column, extents);
+            segment.addColumn(column, scanCounts[column.index], extents);
             if (hasNext) {
                 segment.retainCommonBytes(extents, whole ? extents : findExtents(directory, column.index, nextRows));
             }
         }
         segment.finishPlan(MAXIMUM_GAP_BYTES);
         return new ParquetTable(directory, segment);
+    }
+
+    private int[] countScansByColumn(String table) {
+        int[] counts = new int[visit.getSchema(table).columns().size()];
+        for (ScanDemand demand : demands) {
+            BitSet columns = demand.getColumns(table);
+            for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+                counts[column]++;
+            }
+        }
+        return counts;
     }
 
     private static void loadEntries(PageDirectory directory, RangeSet<Integer> rows, BitSet columns) {

@@ -35,16 +35,16 @@ final class FileSegment implements PageSource, RangeReader {
         ranges = new TreeMap<>(file.retainedRanges);
     }
 
-    /** Adds a column's extents, which may overlap. */
-    void addColumn(ColumnCache.Column column, List<Extent> extents) {
+    /** Adds a column's extents, which may overlap, for {@code scanCount} scans. */
+    void addColumn(ColumnCache.Column column, int scanCount, List<Extent> extents) {
         long byteCount = 0;
         long missedBytes = 0;
         for (Range<Long> range : findMissingRanges(extents).asRanges()) {
             Part part = addPart(range, column.isAdmitted());
             byteCount += part.end() - part.offset();
-            missedBytes += reads.waitsFor(part.source()) ? part.end() - part.offset() : 0;
+            missedBytes += store.isRecurringMiss(part.source()) ? part.end() - part.offset() : 0;
         }
-        uses.add(new ColumnCache.Use(column, byteCount, missedBytes));
+        uses.add(new ColumnCache.Use(column, scanCount, byteCount, missedBytes));
     }
 
     /** Adds extents of the row copy, which are not worth caching. */

@@ -43,6 +43,13 @@ public record ScanDemand(
         return columns;
     }
 
+    BitSet getColumns(String table) {
+        BitSet columns = new BitSet();
+        columns.or(sliceColumns.getOrDefault(table, columns));
+        columns.or(wholeColumns.getOrDefault(table, columns));
+        return columns;
+    }
+
     private static void addColumns(Map<String, BitSet> source, Map<String, BitSet> target) {
         source.forEach((table, columns) ->
                 target.computeIfAbsent(table, _ -> new BitSet()).or(columns));

@@ -128,6 +128,12 @@ public final class ScanStore {
         return admitted || mode != ScanMode.AUTO ? Source.DISK_THROUGH_PAGE_CACHE : Source.DISK;
     }
 
+    /** Returns false for a read that fills the cache with a selected column, since later passes do not repeat it. */
+    boolean isRecurringMiss(Source source) {
+        boolean fillsCache = source == Source.DISK_THROUGH_PAGE_CACHE && mode == ScanMode.AUTO && !columnCache.isComplete();
+        return throttle.isLimited() || !source.isResident() && !fillsCache;
+    }
+
     private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkVisit, ChunkScan> factory) {
         ChunkVisit visit = openVisit(manifest, chunkId);
         try {

@@ -84,7 +84,7 @@ public final class SegmentReads implements AutoCloseable {
         if (finishedReadCount.incrementAndGet() == reads.size()) {
             completionActions.forEach(Runnable::run);
         }
-        return waitsFor(read.source) ? read.usedBytes : 0;
+        return !read.source.isResident() || throttle.isLimited() ? read.usedBytes : 0;
     }
 
     /** No read may be running, and no slice of the segment. */
@@ -101,10 +101,6 @@ public final class SegmentReads implements AutoCloseable {
 
     boolean isClosed() {
         return closed;
-    }
-
-    boolean waitsFor(Source source) {
-        return !source.isResident() || throttle.isLimited();
     }
 
     /** Runs the action after the last read. There must be a read. */

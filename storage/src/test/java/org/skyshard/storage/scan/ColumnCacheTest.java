@@ -19,7 +19,7 @@ class ColumnCacheTest {
     private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> nanos);
 
     @Test
-    void keepsTheMostReadColumnThroughOtherScansUntilItsUseEnds(@TempDir Path root) {
+    void keepsTheColumnOfTheMostScansThroughOtherScansUntilItsUseEnds(@TempDir Path root) {
         List<Column> columns = cache.getColumns(
                 new SampleRelease(root, DataType.BIGINT).manifest,
                 "star",
@@ -28,27 +28,27 @@ class ColumnCacheTest {
         Column ra = columns.getFirst();
         Column dec = columns.getLast();
         capacityBytes = Math.round(2 * CHUNK_COUNT * ra.getBytesPerChunk());
-        scanColumn(ra, 3);
+        scanColumn(ra, 1, 8);
         assertThat(cache.isComplete()).isTrue();
 
         for (int round = 0; round < 10; round++) {
-            scanColumn(dec, 1);
+            scanColumn(dec, 2, 1);
             assertThat(columns).filteredOn(Column::isAdmitted).containsExactly(ra);
-            scanColumn(ra, 2);
+            scanColumn(ra, 1, 8);
         }
         assertThat(cache.isComplete()).isFalse();
 
-        scanColumn(dec, 10);
+        scanColumn(dec, 20, 1);
         assertThat(columns).filteredOn(Column::isAdmitted).containsExactly(dec);
-        scanColumn(dec, 50);
+        scanColumn(dec, 50, 1);
         assertThat(cache.isComplete()).isTrue();
     }
 
-    private void scanColumn(Column column, int passCount) {
+    private void scanColumn(Column column, int passCount, int scanCount) {
         for (int visit = 0; visit < passCount * CHUNK_COUNT; visit++) {
             nanos += 100_000_000;
             cache.prepareUse(List.of(column));
-            cache.recordUses(List.of(new ColumnCache.Use(column, Math.round(column.getBytesPerChunk()), 0)));
+            cache.recordUses(List.of(new ColumnCache.Use(column, scanCount, Math.round(column.getBytesPerChunk()), 0)));
         }
     }
 }
