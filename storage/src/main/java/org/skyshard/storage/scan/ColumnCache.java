@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -21,6 +22,8 @@ public final class ColumnCache {
     private static final double COMPLETE_SHARE = 0.9;
     /** The rest is for the pages of lookups and for temporary files. */
     private static final double PARTIAL_SHARE = 0.85;
+    /** If seeks are slow, a small page of a lookup saves as much time as a large read of a scan. */
+    private static final double SLOW_SEEK_SHARE = 0.4;
     /** The capacity fluctuates, so a column stays admitted while it exceeds the free space by at most this share. */
     private static final double TOLERATED_EXCESS_SHARE = 0.05;
     /** Replacing a column costs one pass over it, so a small difference in use does not justify it. */
@@ -69,6 +72,7 @@ public final class ColumnCache {
     record Use(Column column, int scanCount, long byteCount, long missedBytes) {}
 
     private final LongSupplier capacityBytes;
+    private final BooleanSupplier hasSlowSeeks;
     private final LongSupplier clock;
     private final Map<Key, Column> columns = new LinkedHashMap<>();
     private long selectionNanos;
@@ -76,8 +80,9 @@ public final class ColumnCache {
     private volatile boolean complete = true;
 
     /** @param clock returns monotonic nanoseconds */
-    ColumnCache(LongSupplier capacityBytes, LongSupplier clock) {
+    ColumnCache(LongSupplier capacityBytes, BooleanSupplier hasSlowSeeks, LongSupplier clock) {
         this.capacityBytes = capacityBytes;
+        this.hasSlowSeeks = hasSlowSeeks;
         this.clock = clock;
     }
 
@@ -140,7 +145,7 @@ public final class ColumnCache {
         double usedBytes = ranking.stream().mapToDouble(Column::getBytes).sum();
         long capacity = capacityBytes.getAsLong();
         complete = usedBytes <= COMPLETE_SHARE * capacity;
-        double freeBytes = PARTIAL_SHARE * capacity;
+        double freeBytes = (hasSlowSeeks.getAsBoolean() ? SLOW_SEEK_SHARE : PARTIAL_SHARE) * capacity;
         for (Column column : ranking) {
             double excessBytes = column.getBytes() - freeBytes;
  column.admitted = complete || excessBytes <= (column.admitted ? Math.min(TOLERATED_EXCESS_SHARE * capacity, freeBytes) : 0);

@@ -24,9 +24,6 @@ import org.skyshard.storage.release.ChunkVisit;
 
 /** Reads the pages that hold the rows which the demands' constraints allow. */
 final class ColumnScan implements ChunkScan {
-    /** Page headers and small unused columns lie between the extents. */
-    private static final int MAXIMUM_GAP_BYTES = 8 << 10;
-
     private record SliceGroup(List<Slice> slices, long byteCount) {}
 
     private final ScanStore store;
@@ -81,7 +78,7 @@ final class ColumnScan implements ChunkScan {
 
     @Override
     public long estimateCostBytes() {
-        return Arrays.stream(getSegmentBytes()).sum() + seekCount * ScanStore.SEEK_BYTES;
+        return Arrays.stream(getSegmentBytes()).sum() + seekCount * store.seekCost.getBytes();
     }
 
     @Override
@@ -203,7 +200,7 @@ final class ColumnScan implements ChunkScan {
                 segment.retainCommonBytes(extents, whole ? extents : findExtents(directory, column.index, nextRows));
             }
         }
-        segment.finishPlan(MAXIMUM_GAP_BYTES);
+        segment.finishPlan(store.getPageGapBytes());
         return new ParquetTable(directory, segment);
     }
 

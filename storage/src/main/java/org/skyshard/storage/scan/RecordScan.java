@@ -17,8 +17,6 @@ import org.skyshard.storage.release.ChunkVisit;
  */
 final class RecordScan implements ChunkScan {
     private static final int MAXIMUM_SEGMENT_ROW_COUNT = 1024;
-    /** Reading across a smaller gap costs less than another operation. */
-    private static final int MAXIMUM_GAP_BYTES = 32 << 10;
 
     private final ScanStore store;
     private final ChunkVisit visit;
@@ -28,6 +26,8 @@ final class RecordScan implements ChunkScan {
     private final long recordBytes;
     private final int segmentRowCount;
     private final long segmentByteLimit;
+    /** Reading across a smaller gap costs less than another operation. */
+    private final int maximumGapBytes;
 
     /** @param rows ascending */
     RecordScan(ScanStore store, ChunkVisit visit, String table, int[] rows, ScanSizes sizes) {
@@ -37,9 +37,10 @@ final class RecordScan implements ChunkScan {
         this.rows = rows;
         file = (ScanFile) visit.getSource(table);
         recordBytes = file.getDirectory().estimateRecordBytes();
+        maximumGapBytes = 2 * store.seekCost.getBytes();
         segmentByteLimit = sizes.getSliceBytes();
         segmentRowCount =
-                Math.clamp(segmentByteLimit / (recordBytes + ScanStore.SEEK_BYTES), 1, MAXIMUM_SEGMENT_ROW_COUNT);
+                Math.clamp(segmentByteLimit / (recordBytes + maximumGapBytes / 2), 1, MAXIMUM_SEGMENT_ROW_COUNT);
     }
 
     @Override
@@ -53,7 +54,7 @@ final class RecordScan implements ChunkScan {
     public long estimateCostBytes() {
         long byteCount = rows.length * recordBytes;
         for (int index = 1; index < rows.length; index++) {
-            byteCount += Math.min(MAXIMUM_GAP_BYTES, (rows[index] - rows[index - 1] - 1) * recordBytes);
+            byteCount += Math.min(maximumGapBytes, (rows[index] - rows[index - 1] - 1) * recordBytes);
         }
         return byteCount;
     }
@@ -68,7 +69,7 @@ final class RecordScan implements ChunkScan {
             segment.addRecords(Arrays.stream(segmentRows)
                     .mapToObj(row -> directory.findRowExtent(row, row + 1))
                     .toList());
-            segment.finishPlan(MAXIMUM_GAP_BYTES);
+            segment.finishPlan(maximumGapBytes);
             data.tables().put(table, new ParquetTable(directory, segment).openRowCopy(segmentRows));
         });
         Slice slice = new Slice(table, 0, segmentRows.length, false);

@@ -18,9 +18,10 @@ import org.skyshard.storage.scan.SegmentReads.Source;
 
 /** The scans' access to a {@code ChunkStore}'s files. Thread-safe. */
 public final class ScanStore {
-    /** The bytes that cost about as much as one more scattered read. */
-    static final int SEEK_BYTES = 16 << 10;
+    /** Page headers and small unused columns lie between the extents. */
+    private static final int PAGE_GAP_BYTES = 8 << 10;
 
+    final SeekCost seekCost = new SeekCost(System::nanoTime);
     public final ColumnCache columnCache;
 
     private final FileCache files;
@@ -34,7 +35,7 @@ public final class ScanStore {
         mode = options.scanMode();
         throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
         columnCache = new ColumnCache(
-                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes,
+                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes, seekCost::isHigh,
                 System::nanoTime);
     }
 
@@ -106,7 +107,7 @@ public final class ScanStore {
 
     /** Returns the reads that {@code planner} adds, or frees their buffers if it fails. */
     SegmentReads planReads(long estimatedBytes, Consumer<SegmentReads> planner) {
-        SegmentReads reads = new SegmentReads(pool, throttle, 2 * estimatedBytes);
+        SegmentReads reads = new SegmentReads(pool, throttle, seekCost, 2 * estimatedBytes);
         try {
             planner.accept(reads);
             return reads;
@@ -114,6 +115,11 @@ public final class ScanStore {
             reads.close();
             throw e;
         }
+    }
+
+    /** Returns the largest gap between the pages of two extents that one read spans. */
+    int getPageGapBytes() {
+        return seekCost.isHigh() ? 2 * seekCost.getBytes() : PAGE_GAP_BYTES;
     }
 
     Source selectSource(ScanFile file, long offset, long length, boolean admitted) {

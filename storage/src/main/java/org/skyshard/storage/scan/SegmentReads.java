@@ -38,8 +38,11 @@ public final class SegmentReads implements AutoCloseable {
             @Nullable MemorySegment buffer,
             long usedBytes) {}
 
+    private static final int MAXIMUM_CACHED_GAP_BYTES = 32 << 10;
+
     private final BufferPool pool;
     private final ScanThrottle throttle;
+    private final SeekCost seekCost;
     private final long maximumBufferBytes;
     private final List<Read> reads = new ArrayList<>();
     private final List<Runnable> completionActions = new ArrayList<>();
@@ -49,9 +52,10 @@ public final class SegmentReads implements AutoCloseable {
     private volatile boolean closed;
 
     /** @param maximumBufferBytes bounds a segment that is far larger than estimated; the rest is then read on demand */
-    SegmentReads(BufferPool pool, ScanThrottle throttle, long maximumBufferBytes) {
+    SegmentReads(BufferPool pool, ScanThrottle throttle, SeekCost seekCost, long maximumBufferBytes) {
         this.pool = pool;
         this.throttle = throttle;
+        this.seekCost = seekCost;
         this.maximumBufferBytes = maximumBufferBytes;
     }
 
@@ -72,19 +76,27 @@ public final class SegmentReads implements AutoCloseable {
     public long executeRead(int index) {
         Read read = reads.get(index);
         long completionNanos = throttle.scheduleReads(read.usedBytes, 1);
+        boolean waits = !read.source.isResident() || throttle.isLimited();
+        if (waits) {
+            seekCost.beginRead();
+        }
         try {
             if (read.buffer != null) {
                 read.file.readBuffer(read.offset, read.buffer, read.source == Source.DISK);
             }
+            ScanThrottle.waitUntil(completionNanos);
         } catch (IOException e) {
             throw read.file.reportCorruption(e);
+        } finally {
+            if (waits) {
+                seekCost.finishRead(read.usedBytes);
+            }
         }
-        ScanThrottle.waitUntil(completionNanos);
         read.file.byteCounter.accept(read.usedBytes);
         if (finishedReadCount.incrementAndGet() == reads.size()) {
             completionActions.forEach(Runnable::run);
         }
-        return !read.source.isResident() || throttle.isLimited() ? read.usedBytes : 0;
+        return waits ? read.usedBytes : 0;
     }
 
     /** No read may be running, and no slice of the segment. */
@@ -111,17 +123,18 @@ public final class SegmentReads implements AutoCloseable {
     /**
      * Plans the reads of disjoint parts of a file, and adds the memory that will hold each to {@code ranges}.
      *
-     * @param maximumGapBytes the largest gap between two parts that one read spans
+     * @param maximumGapBytes the largest gap between two parts that one read spans. A read through the page cache spans only small gaps, which cannot fill it.
      */
     void addParts(ScanFile file, List<Part> parts, int maximumGapBytes, Map<Long, MemorySegment> ranges) {
         parts.sort(Comparator.comparingLong(Part::offset));
         List<Part> group = new ArrayList<>();
         long groupLimit = 0;
         for (Part part : parts) {
+            int gapBytes = part.source == Source.DISK ? maximumGapBytes : Math.min(maximumGapBytes, MAXIMUM_CACHED_GAP_BYTES);
             for (long offset = part.offset; offset < part.end; offset = group.getLast().end) {
                 if (!group.isEmpty()
                         && (offset >= groupLimit
-                                || offset - group.getLast().end > maximumGapBytes
+                                || offset - group.getLast().end > gapBytes
                                 || part.source != group.getLast().source)) {
                     addRead(file, group, ranges);
                     group.clear();

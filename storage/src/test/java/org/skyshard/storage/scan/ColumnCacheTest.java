@@ -16,7 +16,7 @@ class ColumnCacheTest {
 
     private long capacityBytes;
     private long nanos;
-    private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> nanos);
+    private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> false, () -> nanos);
 
     @Test
     void keepsTheColumnOfTheMostScansThroughOtherScansUntilItsUseEnds(@TempDir Path root) {
