@@ -34,6 +34,7 @@ import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.parquet.ColumnValues.WordRange;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.DefinitionLevels;
 import org.skyshard.storage.parquet.encoding.DeltaEncoding;
 import org.skyshard.storage.parquet.encoding.HybridEncoding;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
@@ -114,7 +115,7 @@ final class ColumnChunkWriter {
             int to = from + countValues(firstRow, firstRow + pageRows);
             WordRange range = from == to ? null : values.findRange(words, from, to);
             body.reset();
-            encodeLevels(firstRow, pageRows, to - from);
+            DefinitionLevels.encode(validity, firstRow, pageRows, to - from, body);
             Encoding encoding = encoder != null ? Encoding.BYTE_STREAM_SPLIT : encodeValues(values, coded, from, to);
             long pageOffset = output.getCount();
             PageHeader pageHeader = new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
@@ -158,23 +159,6 @@ final class ColumnChunkWriter {
             count += Long.bitCount(validity[word]);
         }
         return count;
-    }
-
-    /** Writes the definition levels as one run: repeated if no row is NULL, and otherwise the validity bitmap. */
-    private void encodeLevels(int firstRow, int rowCount, int valueCount) {
-        body.writeInt(0);
-        if (valueCount == rowCount) {
-            body.writeVarint((long) rowCount << 1);
-            body.writeByte(1);
-        } else {
-            int byteCount = Math.ceilDiv(rowCount, Byte.SIZE);
-            body.writeVarint((long) byteCount << 1 | 1);
-            int offset = body.allocate(byteCount);
-            for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
-                LittleEndian.putLong(body.getArray(), offset + word * Long.BYTES, validity[(firstRow >>> 6) + word]);
-            }
-        }
-        LittleEndian.putInt(body.getArray(), 0, body.size() - Integer.BYTES);
     }
 
     private Encoding encodeValues(ColumnValues values, boolean coded, int from, int to) {

@@ -6,6 +6,7 @@ import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.encoding.DefinitionLevels;
 import org.skyshard.storage.parquet.encoding.DeltaEncoding;
 import org.skyshard.storage.parquet.encoding.HybridEncoding;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
@@ -157,10 +158,7 @@ final class PageCursor {
             pageValidity = new long[wordCount + 1];
             spanValidity = new long[wordCount + 1];
         }
-        int offset = valuesOffset - Math.ceilDiv(rowCount, Byte.SIZE);
-        for (int word = 0; word < wordCount; word++) {
-            pageValidity[word] = LittleEndian.getLong(body, offset + word * Long.BYTES);
-        }
+        DefinitionLevels.decode(body, rowCount, pageValidity);
     }
 
     private int countValuesBefore(int pageRow) {
