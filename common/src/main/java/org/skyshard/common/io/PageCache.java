@@ -16,10 +16,12 @@ import java.nio.file.Path;
 /** Hints to the kernel's page cache. No result depends on them, so their errors are ignored. */
 public final class PageCache {
     private static final int POSIX_MADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int O_RDONLY = 0;
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
     private static final MethodHandle ADVISE = linkFunction("posix_madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle ADVISE_FILE = linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
     private static final MethodHandle SYNC_RANGE =
@@ -42,12 +44,17 @@ public final class PageCache {
     /**
      * Writes a range's dirty pages and waits for them, without the journal commit of an fsync. It uses a descriptor of
      * its own, so the writer's fsync still reports a failed write.
+     *
+     * @param evicts whether the written pages then leave the cache
      */
-    static void writeBack(Path path, long offset, long length) {
+    static void writeBack(Path path, long offset, long length, boolean evicts) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
             if (descriptor >= 0) {
                 var _ = (int) SYNC_RANGE.invokeExact(descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+if (evicts) {
+var _ = (int) ADVISE_FILE.invokeExact(descriptor, offset, length, POSIX_FADV_DONTNEED);
+}
                 var _ = (int) CLOSE.invokeExact(descriptor);
             }
         } catch (Throwable e) {

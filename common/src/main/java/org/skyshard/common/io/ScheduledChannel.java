@@ -18,7 +18,8 @@ import org.skyshard.common.io.IoScheduler.Operation;
 /**
  * A file channel whose requests wait in an {@link IoScheduler}, in parts of at most {@link
  * IoScheduler#MAXIMUM_REQUEST_BYTES}. Reads that the page cache serves do not wait. Writes go to the page cache; on a
- * contended disk the writer then writes them back in scheduled parts, since the kernel would do so in one burst.
+ * contended disk the writer then writes them back in scheduled parts, since the kernel would do so in one burst. Replicas
+ * then leave the page cache, since they are rarely read and would evict the columns that scans keep there.
  */
 public final class ScheduledChannel extends FileChannel {
     /** Smaller files are written back only by {@link #force}: most temporary ones are deleted before the kernel would. */
@@ -114,7 +115,7 @@ public final class ScheduledChannel extends FileChannel {
 
     @Override
     public void force(boolean includesMetadata) throws IOException {
-        writeBack(0);
+        writeBack(0, isReplica());
         file.force(includesMetadata);
     }
 
@@ -125,7 +126,8 @@ public final class ScheduledChannel extends FileChannel {
             dirtyStart = Math.max(0, size - WRITE_BACK_DISTANCE - MAXIMUM_REQUEST_BYTES);
             dirtyEnd = size;
         }
-        force(true);
+        writeBack(0, false);
+        file.force(true);
     }
 
     @Override
@@ -214,16 +216,20 @@ public final class ScheduledChannel extends FileChannel {
             dirtyStart = dirtyStart < 0 ? offset : dirtyStart;
             dirtyEnd = Math.max(dirtyEnd, offset + count);
         }
-        writeBack(WRITE_BACK_DISTANCE);
+        writeBack(WRITE_BACK_DISTANCE, isReplica());
+    }
+
+    private boolean isReplica() {
+        return defaultClass == IoClass.RESULT || defaultClass == IoClass.REPAIR;
     }
 
     /** Writes back whole requests until less than one more than {@code retainedBytes} is dirty. */
-    private void writeBack(long retainedBytes) throws IOException {
+    private void writeBack(long retainedBytes, boolean evicts) throws IOException {
         for (long next = takeDirtyOffset(retainedBytes); next >= 0; next = takeDirtyOffset(retainedBytes)) {
             long offset = next;
             if (scheduler.isContended()) {
                 var _ = scheduler.executeWrite(defaultClass, MAXIMUM_REQUEST_BYTES, () -> {
-                    PageCache.writeBack(path, offset, MAXIMUM_REQUEST_BYTES);
+                    PageCache.writeBack(path, offset, MAXIMUM_REQUEST_BYTES, evicts);
                     return MAXIMUM_REQUEST_BYTES;
                 });
             }
