@@ -39,7 +39,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -190,7 +190,7 @@ public class ScanStoreTest {
                     store.getScanStore().openScan(manifest, 0, "parent", List.of(demand), SIZES),
                     (data, slice) -> verifySlice(data, slice.slice(), demand));
             // Two compressed pages.
-            assertThat(store.getScanStore().getBytesRead()).isBetween(2600L, 2900L);
+            assertThat(store.getScanStore().getBytesRead()).isBetween(2100L, 2350L);
         }
     }
 

@@ -3,6 +3,7 @@ package org.skyshard.storage.parquet.encoding;
 import static org.skyshard.storage.parquet.encoding.SplitPageEncoder.BLOCK_HEADER_BYTES;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a page of {@link SplitPageEncoder} to a PLAIN one. Each thread's columns share one, which stays in cache. */
 public final class SplitPageDecoder {
@@ -12,6 +13,7 @@ public final class SplitPageDecoder {
     private byte[] bytes = new byte[0];
 
     private byte[] halves = bytes;
+    private @Nullable RepetitivePlanes repetitivePlanes;
     private int alphabetOffset;
     private final int[] planeOffsets = new int[Long.BYTES];
 
@@ -36,6 +38,10 @@ public final class SplitPageDecoder {
         position += BLOCK_HEADER_BYTES + levelBytes;
         alphabetOffset = 1;
         for (int plane = 0, end = page.length(); plane < width && count > 0; plane++) {
+            if (getBlockType(position) == SplitPageEncoder.COMPRESSED_BLOCK && alphabetOffset > bytes[0] * ByteAlphabet.STORED_BYTES) {
+                decodeLastPlanes(page, plane, width, position, end + LittleEndian.PADDING);
+                break;
+            }
             position = decodePlane(plane, position, count, end + LittleEndian.PADDING);
             end = Math.max(end, planeOffsets[plane] + count);
         }
@@ -52,7 +58,7 @@ public final class SplitPageDecoder {
 
     /** Sets the plane's offset, which is {@code freeOffset} unless it is raw, and returns the end of its block. */
     private int decodePlane(int plane, int position, int count, int freeOffset) {
-        int type = bytes[position] >> 1 & 3;
+        int type = getBlockType(position);
         int start = position + BLOCK_HEADER_BYTES;
         planeOffsets[plane] = type == SplitPageEncoder.RAW_BLOCK ? start : freeOffset;
 
@@ -67,6 +73,20 @@ public final class SplitPageDecoder {
             alphabetOffset += ByteAlphabet.STORED_BYTES;
         }
         return end;
+    }
+
+    private void decodeLastPlanes(PageEntry page, int firstPlane, int width, int position, int freeOffset) {
+        if (repetitivePlanes == null) {
+            repetitivePlanes = new RepetitivePlanes();
+        }
+        repetitivePlanes.decompressBlocks(bytes, position, page.length(), freeOffset, (width - firstPlane) * page.valueCount());
+        for (int plane = firstPlane; plane < width; plane++) {
+            planeOffsets[plane] = freeOffset + (plane - firstPlane) * page.valueCount();
+        }
+    }
+
+    private int getBlockType(int position) {
+        return bytes[position] >> 1 & 3;
     }
 
     private int getBlockSize(int position) {

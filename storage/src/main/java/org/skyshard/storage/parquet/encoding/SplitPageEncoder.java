@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * Encodes a page of floating-point values as BYTE_STREAM_SPLIT in a Zstandard frame, with one block for the definition
  * levels and one for each <em>plane</em>: the bytes at one position of every value. A plane is raw, constant, or {@link
- * HuffmanLiterals}, so {@link SplitPageDecoder} needs no entropy decoder. Reusable, by one thread.
+ * HuffmanLiterals}, so {@link SplitPageDecoder} needs no entropy decoder for it. The last planes become {@link
+ * RepetitivePlanes} instead if that halves them. Reusable, by one thread.
  */
 public final class SplitPageEncoder {
     static final int FRAME_HEADER_BYTES = 9;
@@ -22,6 +23,11 @@ public final class SplitPageEncoder {
 
     /** Fewer values would not repay a compressed block's tables. */
     private static final int MINIMUM_COMPRESSED_COUNT = 256;
+
+    /** A smaller saving would not repay the call of the library for each page that is decoded. */
+    private static final int MINIMUM_SAVED_BYTES = 256;
+
+    private static final double MINIMUM_REPEATED_SHARE = 0.5;
 
     /** The number of compressed planes and their alphabets, which spare the decoder the Huffman tables. */
     public final ByteSink alphabets = new ByteSink();
@@ -40,21 +46,60 @@ public final class SplitPageEncoder {
         int header = frame.allocate(BLOCK_HEADER_BYTES);
         frame.write(levels.getArray(), 0, levels.size());
         setBlockHeader(header, RAW_BLOCK, levels.size());
+        int firstRepetitive = width;
+        while (firstRepetitive > 0 && isRepetitive(words, from, to, (firstRepetitive - 1) * Byte.SIZE)) {
+            firstRepetitive--;
+        }
+        int repetitiveOffset = 0;
+        int alphabetBytes = 0;
         for (int index = 0; index < width && from < to; index++) {
             header = frame.allocate(BLOCK_HEADER_BYTES);
+            if (index == firstRepetitive) {
+                repetitiveOffset = header;
+                alphabetBytes = alphabets.size();
+            }
             encodePlane(header, words, from, to - from, index * Byte.SIZE);
         }
         // Marks the last block.
         frame.getArray()[header] |= 1;
+        if (firstRepetitive < width && frame.size() - repetitiveOffset > MINIMUM_SAVED_BYTES) {
+            byte[] planes = new byte[(width - firstRepetitive) * (to - from)];
+            for (int index = firstRepetitive; index < width; index++) {
+                extractPlane(words, from, to - from, index * Byte.SIZE, planes, (index - firstRepetitive) * (to - from));
+            }
+            replaceIfSmaller(repetitiveOffset, alphabetBytes, RepetitivePlanes.compressBlocks(planes));
+        }
         alphabets.setBytes(0, alphabets.size() / ByteAlphabet.STORED_BYTES, 1);
+    }
+
+    private static boolean isRepetitive(long[] words, int from, int to, int shift) {
+        int repeatCount = 0;
+        for (int index = from + 1; index < to; index++) {
+            repeatCount += 1 - Long.signum((words[index] ^ words[index - 1]) >>> shift & 0xFF);
+        }
+        return repeatCount > MINIMUM_REPEATED_SHARE * (to - from);
+    }
+
+    private static void extractPlane(long[] words, int from, int count, int shift, byte[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = (byte) (words[from + index] >>> shift);
+        }
+    }
+
+    /** The decoder recognizes {@code blocks} as a compressed block without an alphabet. */
+    private void replaceIfSmaller(int frameOffset, int alphabetBytes, byte[] blocks) {
+        int savedBytes = frame.size() - frameOffset - blocks.length;
+        if (savedBytes >= Math.max(MINIMUM_SAVED_BYTES, blocks.length) && (blocks[0] >> 1 & 3) == COMPRESSED_BLOCK) {
+            frame.truncate(frameOffset);
+            frame.writeBytes(blocks);
+            alphabets.truncate(alphabetBytes);
+        }
     }
 
     private void encodePlane(int header, long[] words, int from, int count, int shift) {
         int start = frame.allocate(count);
         byte[] bytes = frame.getArray();
-        for (int index = 0; index < count; index++) {
-            bytes[start + index] = (byte) (words[from + index] >>> shift);
-        }
+        extractPlane(words, from, count, shift, bytes, start);
         int[] values = findValues(bytes, start, count);
         ByteAlphabet alphabet =
                 values.length < 2 || count < MINIMUM_COMPRESSED_COUNT ? null : ByteAlphabet.findAlphabet(values);

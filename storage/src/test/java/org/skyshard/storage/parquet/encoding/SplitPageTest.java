@@ -29,8 +29,10 @@ class SplitPageTest {
             long[] words = new long[count + 3];
             for (int plane = 0; plane < width; plane++) {
                 int[] values = drawByteValues();
+                int runLength = random.nextBoolean() ? 1 : random.nextInt(1, 60);
+                long value = values[0];
                 for (int index = 0; index < count; index++) {
-                    long value = values[random.nextInt(values.length)];
+                    value = random.nextInt(runLength) == 0 ? values[random.nextInt(values.length)] : value;
                     words[3 + index] |= value << 8 * plane;
                     split[4 + plane * count + index] = (byte) value;
                     plain[4 + index * width + plane] = (byte) value;
@@ -47,6 +49,15 @@ class SplitPageTest {
             }
         }
         assertThat(bitWidths).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void compressesLeadingBytesThatRepeat() {
+        long[] words = new long[4096];
+        Arrays.setAll(words, index -> index / 50 * 0x9E3779L << 40 | random.nextLong() >>> 24);
+        SplitPageEncoder encoder = new SplitPageEncoder();
+        encoder.encodePage(new ByteSink(), words, 0, words.length, Long.BYTES);
+        assertThat((double) encoder.frame.size() / words.length).isBetween(5.0, 5.25);
     }
 
     @Test
