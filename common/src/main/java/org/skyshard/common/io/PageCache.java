@@ -21,7 +21,8 @@ public final class PageCache {
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
     private static final MethodHandle ADVISE = linkFunction("posix_madvise", ADDRESS, JAVA_LONG, JAVA_INT);
-    private static final MethodHandle ADVISE_FILE = linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle ADVISE_FILE =
+            linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
     private static final MethodHandle SYNC_RANGE =
@@ -52,9 +53,9 @@ public final class PageCache {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
             if (descriptor >= 0) {
                 var _ = (int) SYNC_RANGE.invokeExact(descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
-if (evicts) {
-var _ = (int) ADVISE_FILE.invokeExact(descriptor, offset, length, POSIX_FADV_DONTNEED);
-}
+                if (evicts) {
+                    var _ = (int) ADVISE_FILE.invokeExact(descriptor, offset, length, POSIX_FADV_DONTNEED);
+                }
                 var _ = (int) CLOSE.invokeExact(descriptor);
             }
         } catch (Throwable e) {

@@ -37,7 +37,6 @@ import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.DefinitionLevels;
 import org.skyshard.storage.parquet.encoding.DeltaEncoding;
 import org.skyshard.storage.parquet.encoding.HybridEncoding;
-import org.skyshard.storage.parquet.encoding.LittleEndian;
 import org.skyshard.storage.parquet.encoding.PageEntry;
 import org.skyshard.storage.parquet.encoding.SplitPageEncoder;
 import org.skyshard.storage.parquet.encoding.WordDictionary;

@@ -148,7 +148,8 @@ public final class ColumnCache {
         double freeBytes = (hasSlowSeeks.getAsBoolean() ? SLOW_SEEK_SHARE : PARTIAL_SHARE) * capacity;
         for (Column column : ranking) {
             double excessBytes = column.getBytes() - freeBytes;
- column.admitted = complete || excessBytes <= (column.admitted ? Math.min(TOLERATED_EXCESS_SHARE * capacity, freeBytes) : 0);
+            column.admitted = complete
+                    || excessBytes <= (column.admitted ? Math.min(TOLERATED_EXCESS_SHARE * capacity, freeBytes) : 0);
             freeBytes -= column.admitted ? column.getBytes() : 0;
         }
         if (undecayedBytes > 2 * usedBytes) {

@@ -35,7 +35,8 @@ public final class ScanStore {
         mode = options.scanMode();
         throttle = new ScanThrottle(options.scanBytesPerSecond(), options.scanReadsPerSecond());
         columnCache = new ColumnCache(
-                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes, seekCost::isHigh,
+                options.pageCacheBytes() < 0 ? PageCacheCapacity::estimateBytes : options::pageCacheBytes,
+                seekCost::isHigh,
                 System::nanoTime);
     }
 
@@ -136,7 +137,8 @@ public final class ScanStore {
 
     /** Returns false for a read that fills the cache with a selected column, since later passes do not repeat it. */
     boolean isRecurringMiss(Source source) {
-        boolean fillsCache = source == Source.DISK_THROUGH_PAGE_CACHE && mode == ScanMode.AUTO && !columnCache.isComplete();
+        boolean fillsCache =
+                source == Source.DISK_THROUGH_PAGE_CACHE && mode == ScanMode.AUTO && !columnCache.isComplete();
         return throttle.isLimited() || !source.isResident() && !fillsCache;
     }
 

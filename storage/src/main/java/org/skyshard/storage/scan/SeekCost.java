@@ -74,7 +74,8 @@ final class SeekCost {
         peakBytesPerNanosecond = Math.max(peakBytesPerNanosecond, byteRate);
         if (readRate > SLOW_READS_PER_NANOSECOND) {
             estimatedBytes = DEFAULT_BYTES;
-        } else if (windowBytes < windowReadCount * SMALL_READ_BYTES && byteRate < SLOW_BANDWIDTH_SHARE * peakBytesPerNanosecond) {
+        } else if (windowBytes < windowReadCount * SMALL_READ_BYTES
+                && byteRate < SLOW_BANDWIDTH_SHARE * peakBytesPerNanosecond) {
             estimateNanos = nanos;
             // Small and large reads run side by side, so a read costs only about half of its time.
             estimatedBytes = Math.clamp((long) (peakBytesPerNanosecond / readRate / 2), DEFAULT_BYTES, MAXIMUM_BYTES);

@@ -130,7 +130,8 @@ public final class SegmentReads implements AutoCloseable {
         List<Part> group = new ArrayList<>();
         long groupLimit = 0;
         for (Part part : parts) {
-            int gapBytes = part.source == Source.DISK ? maximumGapBytes : Math.min(maximumGapBytes, MAXIMUM_CACHED_GAP_BYTES);
+            int gapBytes =
+                    part.source == Source.DISK ? maximumGapBytes : Math.min(maximumGapBytes, MAXIMUM_CACHED_GAP_BYTES);
             for (long offset = part.offset; offset < part.end; offset = group.getLast().end) {
                 if (!group.isEmpty()
                         && (offset >= groupLimit

@@ -19,6 +19,7 @@ final class Convoy {
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MINIMUM_GATHERED_REQUEST_COUNT = 3;
     private static final int AVERAGED_VISIT_COUNT = 16;
     /** Chunks differ in size, so only a visit that takes this multiple of the average raises the backlog before it ends. */
@@ -48,6 +49,10 @@ final class Convoy {
     private final long creationNanos;
     private int requiredCachedSegmentCount = 1;
     private int nextChunk;
+    /** The size of the request that finished at {@link #departureNanos}; 0 once it has a successor. */
+    private int unreplacedChunkCount;
+
+    private long departureNanos;
     private long arrivalNanos;
     private long finishNanos;
     private int finishedVisitCount;
@@ -65,6 +70,9 @@ final class Convoy {
 
     void addRequest(ScanRequest request, long nanos) {
         requests.add(request);
+        if (2 * request.totalChunkCount >= unreplacedChunkCount) {
+            unreplacedChunkCount = 0;
+        }
         arrivalNanos = nanos;
         if (getGatheringNanos(nanos) > 0) {
             // The wait is no part of a visit's duration.
@@ -83,6 +91,11 @@ final class Convoy {
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
     }
 
+    /** Returns false if a finished request was not followed by one of similar size, as it is while scans are queued. */
+    boolean expectsRequests(long nanos) {
+        return unreplacedChunkCount == 0 || nanos - departureNanos < SUCCESSOR_TIMEOUT_NANOS;
+    }
+
     boolean canBeginVisit(long nanos) {
         return !requests.isEmpty() && getGatheringNanos(nanos) <= 0;
     }
@@ -96,14 +109,16 @@ final class Convoy {
         return readySegments.size() < 3 || queuedSliceCount < 4 * threadCount;
     }
 
-    /** Returns the request's first pending chunk after that of the last visit, in circular order. */
+    /** Returns the request's first pending chunk after that of the last complete visit. */
     int findNextChunk(ScanRequest request) {
-        long chunk = request.pendingChunks.nextValue(nextChunk);
-        return chunk < 0 ? request.pendingChunks.first() : (int) chunk;
+        return request.findNextChunk(nextChunk);
     }
 
     void beginVisit(Visit visit) {
-        nextChunk = visit.chunk + 1;
+        if (visit.proposal.complete()) {
+            nextChunk = visit.chunk + 1;
+            visit.riders.forEach(rider -> rider.completeVisitCount++);
+        }
         openVisitCount++;
         proposal = null;
         visit.riders.forEach(rider -> rider.pendingChunks.remove(visit.chunk));
@@ -116,6 +131,12 @@ final class Convoy {
 
     void finishVisit(Visit visit, long nanos) {
         openVisitCount--;
+        for (ScanRequest rider : visit.riders) {
+            if (!rider.hasUnfinishedChunks() && rider.totalChunkCount > 2 * unreplacedChunkCount) {
+                unreplacedChunkCount = rider.totalChunkCount;
+                departureNanos = nanos;
+            }
+        }
         finishedVisitCount = Math.min(finishedVisitCount + 1, AVERAGED_VISIT_COUNT);
         nanosPerVisit += (Math.max(0, nanos - finishNanos) - nanosPerVisit) / finishedVisitCount;
         executionNanosPerVisit += (visit.executionNanos - executionNanosPerVisit) / finishedVisitCount;

@@ -7,14 +7,30 @@ package org.skyshard.worker.schedule;
  * @param wide separates the requests for hundreds of columns, whose decoding alone would delay the others
  * @param expensive selects the second set of scan threads, for slices that are too long to share threads with others
  * @param tier how often the requests were split off as outliers; negative and unique for a request that shares nothing
+ * @param cachedColumns separates the requests that hardly need the disk, which run while the others wait for it
  */
 public record ConvoyKey(
-        String manifestHash, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
+        String manifestHash,
+        String sliceTable,
+        boolean readsChildren,
+        boolean wide,
+        boolean expensive,
+        int tier,
+        boolean cachedColumns) {
+    public ConvoyKey(
+            String manifestHash, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
+        this(manifestHash, sliceTable, readsChildren, wide, expensive, tier, false);
+    }
+
     int getThreadSetIndex() {
         return expensive ? 1 : 0;
     }
 
     ConvoyKey withTier(int newTier) {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, newTier);
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, newTier, cachedColumns);
+    }
+
+    ConvoyKey withCachedColumns() {
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, tier, true);
     }
 }

@@ -28,6 +28,9 @@ public final class Convoys {
             return;
         }
         if (!request.hasPendingChunks()) {
+            if (request.key.tier() == 0 && request.isMostlyCached()) {
+                request.key = request.key.withCachedColumns();
+            }
             joinConvoy(request);
         }
         request.pendingChunks.or(chunks);

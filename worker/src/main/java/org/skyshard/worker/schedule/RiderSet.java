@@ -1,61 +1,53 @@
 package org.skyshard.worker.schedule;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import org.skyshard.storage.scan.ColumnCost;
 
-/** Weighted requests and the union of their columns, from which the policy removes one column after another. */
+/** Weighted requests, and the time that the disk takes to read the union of their columns in one chunk. */
 final class RiderSet {
-    private static final class Rider {
-        final ScanRequest request;
-        final double weight;
-        final List<Column> columns = new ArrayList<>();
-        boolean removed;
+    /** @param columns indexes into {@link #columnNanos} */
+    private record Rider(ScanRequest request, double weight, int[] columns) {}
 
-        Rider(ScanRequest request, double weight) {
-            this.request = request;
-            this.weight = weight;
-        }
-    }
+    private final List<Rider> riders;
+    private final double[] columnNanos;
+    private final BitSet columns = new BitSet();
+    private double weight;
+    private double diskNanos;
 
-    private static final class Column {
-        final double nanos;
-        final List<Rider> riders = new ArrayList<>();
-        double weight;
-        int riderCount;
-
-        Column(double nanos) {
-            this.nanos = nanos;
-        }
-    }
-
-    private final DiskModel disk;
-    private final List<Rider> riders = new ArrayList<>();
-    private final List<Column> columns = new ArrayList<>();
-    private final IdentityHashMap<ColumnCost, Column> columnsByCost = new IdentityHashMap<>();
-
-    RiderSet(DiskModel disk) {
-        this.disk = disk;
-    }
-
-    void addRider(ScanRequest request, double weight) {
-        Rider rider = new Rider(request, weight);
-        riders.add(rider);
-        for (ColumnCost cost : request.columns) {
-            Column column = columnsByCost.computeIfAbsent(cost, _ -> new Column(disk.estimateNanos(cost)));
-            if (column.riderCount++ == 0) {
-                columns.add(column);
+    private RiderSet(List<Rider> riders, double[] columnNanos) {
+        this.riders = riders;
+        this.columnNanos = columnNanos;
+        for (Rider rider : riders) {
+            weight += rider.weight;
+            diskNanos += sumAddedNanos(rider);
+            for (int column : rider.columns) {
+                columns.set(column);
             }
-            column.weight += weight;
-            column.riders.add(rider);
-            rider.columns.add(column);
         }
+    }
+
+    static RiderSet create(List<ScanRequest> requests, double[] weights, DiskModel disk) {
+        IdentityHashMap<ColumnCost, Integer> indexes = new IdentityHashMap<>();
+        List<Rider> riders = new ArrayList<>();
+        for (ScanRequest request : requests) {
+            int[] columns = new int[request.columns.size()];
+            for (int index = 0; index < columns.length; index++) {
+                columns[index] = indexes.computeIfAbsent(request.columns.get(index), _ -> indexes.size());
+            }
+            riders.add(new Rider(request, weights[riders.size()], columns));
+        }
+        double[] columnNanos = new double[indexes.size()];
+        indexes.forEach((column, index) -> columnNanos[index] = disk.estimateNanos(column));
+        return new RiderSet(riders, columnNanos);
     }
 
     List<ScanRequest> getRequests() {
-        return riders.stream().map(rider -> rider.request).toList();
+        return riders.stream().map(Rider::request).toList();
     }
 
     int getRiderCount() {
@@ -63,47 +55,53 @@ final class RiderSet {
     }
 
     int getColumnCount() {
-        return columns.size();
+        return columns.cardinality();
     }
 
-    double sumWeights() {
-        double weight = 0;
-        for (Rider rider : riders) {
-            weight += rider.weight;
-        }
+    double getWeight() {
         return weight;
     }
 
-    double sumDiskNanos() {
-        double nanos = 0;
-        for (Column column : columns) {
-            nanos += column.nanos;
+    double sumWeights(ToDoubleFunction<ScanRequest> getFactor) {
+        double sum = 0;
+        for (Rider rider : riders) {
+            sum += rider.weight * getFactor.applyAsDouble(rider.request);
         }
-        return nanos;
+        return sum;
     }
 
-    /** Removes the column that serves the least weight for its disk time, and its riders. Returns true if a rider remains. */
-    boolean removeLeastUsefulColumn() {
-        @Nullable Column selected = null;
-        for (Column column : columns) {
-            if (selected == null || column.nanos * selected.weight > selected.nanos * column.weight) {
-                selected = column;
+    double getDiskNanos() {
+        return diskNanos;
+    }
+
+    RiderSet selectPending(int chunk) {
+        return selectRiders(index -> riders.get(index).request.pendingChunks.contains(chunk));
+    }
+
+    RiderSet selectRider(int index) {
+        return new RiderSet(List.of(riders.get(index)), columnNanos);
+    }
+
+    /** Returns the riders each of which adds at most {@code addedNanos} to the disk time of {@code subset}. */
+    RiderSet selectCompatible(RiderSet subset, double addedNanos) {
+        return selectRiders(index -> subset.sumAddedNanos(riders.get(index)) <= addedNanos);
+    }
+
+    private RiderSet selectRiders(IntPredicate isSelected) {
+        List<Rider> selected = new ArrayList<>();
+        for (int index = 0; index < riders.size(); index++) {
+            if (isSelected.test(index)) {
+                selected.add(riders.get(index));
             }
         }
-        if (selected == null) {
-            return false;
+        return new RiderSet(selected, columnNanos);
+    }
+
+    private double sumAddedNanos(Rider rider) {
+        double nanos = 0;
+        for (int column : rider.columns) {
+            nanos += columns.get(column) ? 0 : columnNanos[column];
         }
-        for (Rider rider : selected.riders) {
-            if (!rider.removed) {
-                rider.removed = true;
-                for (Column column : rider.columns) {
-                    column.weight -= rider.weight;
-                    column.riderCount--;
-                }
-            }
-        }
-        riders.removeIf(rider -> rider.removed);
-        columns.removeIf(column -> column.riderCount == 0);
-        return !riders.isEmpty();
+        return nanos;
     }
 }

@@ -6,6 +6,8 @@ import org.skyshard.storage.scan.ColumnCost;
 
 /** One scan's need for some columns of some chunks. Only {@link ScanSchedule} changes it. */
 public class ScanRequest {
+    private static final double MAXIMUM_CACHED_MISS_RATE = 0.15;
+
     final List<ColumnCost> columns;
     final int totalChunkCount;
     final long startNanos;
@@ -15,6 +17,8 @@ public class ScanRequest {
     ConvoyKey key;
     /** The pending chunks and those of open visits. */
     int unfinishedChunkCount;
+    /** The visits that it shared with all other requests for the chunk. */
+    int completeVisitCount;
 
     private volatile boolean cancelled;
 
@@ -37,6 +41,22 @@ public class ScanRequest {
     /** Thread-safe. */
     public final boolean isCancelled() {
         return cancelled;
+    }
+
+    /** Returns the first pending chunk from {@code firstChunk} on, in circular order. */
+    final int findNextChunk(int firstChunk) {
+        long chunk = pendingChunks.nextValue(firstChunk);
+        return chunk < 0 ? pendingChunks.first() : (int) chunk;
+    }
+
+    final boolean isMostlyCached() {
+        double byteCount = 0;
+        double missedBytes = 0;
+        for (ColumnCost column : columns) {
+            byteCount += column.getBytesPerChunk();
+            missedBytes += column.getBytesPerChunk() * column.getMissRate();
+        }
+        return missedBytes <= MAXIMUM_CACHED_MISS_RATE * byteCount;
     }
 
     final void markCancelled() {

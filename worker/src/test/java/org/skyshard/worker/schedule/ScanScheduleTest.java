@@ -168,6 +168,24 @@ class ScanScheduleTest {
     }
 
     @Test
+    void runsAGroupWithCommonColumnsAndACachedScanAheadOfThePass() {
+        SimulatedWorker worker = createWorker(simulation, 20);
+        RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
+        List<Column> columns = createColumns(21, 3e6);
+        Column cachedColumn = new Column("cached", 9e6, 0);
+        List<Request> requests = IntStream.range(0, 26)
+                .mapToObj(index ->
+                        worker.addRequest(KEY, List.of(cachedColumn, columns.get(Math.min(index, 20))), chunks, 1e6))
+                .toList();
+        Request cached = worker.addRequest(KEY, List.of(cachedColumn), chunks, 1e6);
+        simulation.runUntilIdle();
+        double columnNanos = 20 * 3e6 * NANOS_PER_BYTE;
+        assertThat(cached.elapsedNanos / columnNanos).isBetween(0.0, 0.2);
+        assertThat(requests.getLast().elapsedNanos / columnNanos).isBetween(1.0, 2.0);
+        assertThat(simulation.getNanos() / columnNanos).isBetween(20.5, 21.5);
+    }
+
+    @Test
     void sharesReadsAndKeepsTheDisksBusyOnTheSurveyDay() {
         SurveyDaySimulation.Result result =
                 SurveyDaySimulation.runDay(ConvoyPolicy.DEFAULT, 1, 2, new SurveyDaySimulation.Day(true, 240, false));

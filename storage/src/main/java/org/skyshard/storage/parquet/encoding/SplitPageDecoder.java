@@ -38,7 +38,8 @@ public final class SplitPageDecoder {
         position += BLOCK_HEADER_BYTES + levelBytes;
         alphabetOffset = 1;
         for (int plane = 0, end = page.length(); plane < width && count > 0; plane++) {
-            if (getBlockType(position) == SplitPageEncoder.COMPRESSED_BLOCK && alphabetOffset > bytes[0] * ByteAlphabet.STORED_BYTES) {
+            if (getBlockType(position) == SplitPageEncoder.COMPRESSED_BLOCK
+                    && alphabetOffset > bytes[0] * ByteAlphabet.STORED_BYTES) {
                 decodeLastPlanes(page, plane, width, position, end + LittleEndian.PADDING);
                 break;
             }
@@ -79,7 +80,8 @@ public final class SplitPageDecoder {
         if (repetitivePlanes == null) {
             repetitivePlanes = new RepetitivePlanes();
         }
-        repetitivePlanes.decompressBlocks(bytes, position, page.length(), freeOffset, (width - firstPlane) * page.valueCount());
+        repetitivePlanes.decompressBlocks(
+                bytes, position, page.length(), freeOffset, (width - firstPlane) * page.valueCount());
         for (int plane = firstPlane; plane < width; plane++) {
             planeOffsets[plane] = freeOffset + (plane - firstPlane) * page.valueCount();
         }

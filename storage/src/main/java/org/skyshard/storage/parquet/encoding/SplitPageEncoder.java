@@ -65,7 +65,8 @@ public final class SplitPageEncoder {
         if (firstRepetitive < width && frame.size() - repetitiveOffset > MINIMUM_SAVED_BYTES) {
             byte[] planes = new byte[(width - firstRepetitive) * (to - from)];
             for (int index = firstRepetitive; index < width; index++) {
-                extractPlane(words, from, to - from, index * Byte.SIZE, planes, (index - firstRepetitive) * (to - from));
+                extractPlane(
+                        words, from, to - from, index * Byte.SIZE, planes, (index - firstRepetitive) * (to - from));
             }
             replaceIfSmaller(repetitiveOffset, alphabetBytes, RepetitivePlanes.compressBlocks(planes));
         }
