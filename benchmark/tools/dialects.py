@@ -43,11 +43,21 @@ DUCKDB = Dialect(
     replacements=(DOUBLE_LITERALS,),
 )
 
+CLICKHOUSE_AGGREGATES = {
+    "REGR_COUNT": "count(x + y)",
+    "REGR_SLOPE": "simpleLinearRegression(x, y).1",
+    "REGR_INTERCEPT": "simpleLinearRegression(x, y).2",
+    "REGR_R2": "pow(corr(x, y), 2)",
+    "ARG_MIN": "argMin(y, x)",
+    "ARG_MAX": "argMax(y, x)",
+}
+
 CLICKHOUSE = Dialect(
     setup=(
         "CREATE OR REPLACE FUNCTION null_log10 AS (x) -> if(x > 0, log10(x), NULL)",
         "CREATE OR REPLACE FUNCTION and_bits AS (x, y) -> bitAnd(x, y)",
         "CREATE OR REPLACE FUNCTION shift_right AS (x, y) -> bitShiftRight(x, y)",
+        *(f"CREATE OR REPLACE FUNCTION {name} AS (y, x) -> {body}" for name, body in CLICKHOUSE_AGGREGATES.items()),
         f"CREATE OR REPLACE FUNCTION separation AS (ra1, dec1, ra2, dec2) -> degrees(2 * asin(sqrt(least(1, {HAVERSINE}))))",
     ),
     expand_range="SELECT *, arrayJoin(range({first}, {last} + 1)) AS {name} FROM {source}",
