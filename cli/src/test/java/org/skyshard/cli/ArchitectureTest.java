@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.ClusterRuntime;
 
 /** Checks the package structure of all modules. */
 class ArchitectureTest {
@@ -35,6 +36,17 @@ class ArchitectureTest {
                 .containsKey("org.skyshard.executor.aggregate")
                 .allSatisfy((packageName, classCount) ->
                         assertThat(classCount).as(packageName).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE));
+    }
+
+    @Test
+    void onlyNodeAssemblyUsesClusterRuntime() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(ClusterRuntime|CoordinatorNode|WorkerNode|TapServer|NodeCommand)(\\$.*)?")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ClusterRuntime.class)
+                .check(CLASSES);
     }
 
     @Test

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
-import io.grpc.BindableService;
-import io.grpc.stub.StreamObserver;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +26,6 @@ import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.proto.CounterServiceGrpc;
-import org.skyshard.cluster.proto.CounterValues;
-import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.registry.WatchedMembership;
@@ -40,10 +34,9 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.replica.ReplicaReconciler;
 import org.skyshard.cluster.replica.WorkerReleases;
+import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.GrpcChannels;
-import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcChannels;
-import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -58,8 +51,14 @@ import org.skyshard.common.io.IoScheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The production {@link NodeRuntime}: gRPC, ZooKeeper and the local disk. Several can run in one process. */
-public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
+/**
+ * Creates and closes the cluster services of one coordinator or worker. Several can run in one process. Only the classes
+ * that assemble a node use it: they pass each component the services that it needs.
+ *
+ * <p>The life cycle is: the runtime connects to the metadata store; the node's components are constructed and started,
+ * and add their RPC services; {@link #registerNode} is called; the components are closed; the runtime is closed.
+ */
+public class ClusterRuntime implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRuntime.class);
 
     /** Bounds the repair before registration. A file that is still missing afterwards is read from another replica. */
@@ -114,7 +113,7 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
                     new FileFetcher(files, remoteFiles),
                     new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining));
             server.addDiskBoundService(new FileService(files, services.fetcher()));
-            server.addService(new CounterService());
+            server.addService(new CounterService(counters));
             registerGauges(files);
             startReleaseComponents();
         } catch (RuntimeException failure) {
@@ -145,76 +144,51 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         }
     }
 
-    @Override
     public NodeConfiguration getConfiguration() {
         return configuration;
     }
 
-    @Override
     public NodeInfo getLocalNode() {
         return services.localNode();
     }
 
-    @Override
-    public void addService(BindableService service) {
-        server.addService(service);
+    public RpcServer getServer() {
+        return server;
     }
 
-    @Override
-    public void addDiskBoundService(BindableService service) {
-        server.addDiskBoundService(service);
-    }
-
-    @Override
     public Counters getCounters() {
         return counters;
     }
 
-    @Override
-    public Map<String, Long> fetchCounters(NodeInfo node) {
-        return RpcErrors.invokeCall(
-                        () -> CounterServiceGrpc.newBlockingStub(getChannels().getChannel(node, Lane.INTERACTIVE))
-                                .withDeadlineAfter(Duration.ofSeconds(5))
-                                .getCounters(EmptyMessage.getDefaultInstance()))
-                .getValuesMap();
-    }
-
-    @Override
     public RpcChannels getChannels() {
         return services.channels();
     }
 
-    @Override
     public MetadataStore getMetadataStore() {
         return metadata;
     }
 
-    @Override
     public Membership getMembership() {
         return services.membership();
     }
 
-    @Override
+    /** On a coordinator, the local file store holds only caches. */
     public FileStore getFileStore() {
         return services.files();
     }
 
-    @Override
     public RemoteFiles getRemoteFiles() {
         return services.remoteFiles();
     }
 
-    @Override
     public ReplicatedFiles getReplicatedFiles() {
         return services.replicatedFiles();
     }
 
-    @Override
     public ReleaseCatalog getReleaseCatalog() {
         return requireNonNull(releaseCatalog, "only a coordinator has a release catalog");
     }
 
-    @Override
     public WorkerReleases getWorkerReleases() {
         return requireNonNull(reconciler, "only a worker has replicas");
     }
@@ -310,16 +284,5 @@ public final class ClusterRuntime implements NodeRuntime, AutoCloseable {
         return releaseCatalog != null
                 ? releaseCatalog.isDraining(workerId)
                 : reconciler != null && reconciler.isDraining(workerId);
-    }
-
-    private final class CounterService extends CounterServiceGrpc.CounterServiceImplBase {
-        @Override
-        public void getCounters(EmptyMessage request, StreamObserver<CounterValues> observer) {
-            RpcErrors.sendResponse(
-                    observer,
-                    () -> CounterValues.newBuilder()
-                            .putAllValues(counters.createSnapshot())
-                            .build());
-        }
     }
 }

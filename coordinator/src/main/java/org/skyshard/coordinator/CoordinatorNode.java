@@ -2,7 +2,7 @@ package org.skyshard.coordinator;
 
 import java.time.Duration;
 import java.util.List;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
@@ -27,7 +27,7 @@ import org.skyshard.exchange.task.TaskService;
 
 /** Assembles a coordinator's services. */
 public final class CoordinatorNode implements AutoCloseable {
-    private final NodeRuntime runtime;
+    private final ClusterRuntime runtime;
     private final TaskExecutor localExecutor;
     private final QueryPreparer preparer;
 
@@ -38,28 +38,89 @@ public final class CoordinatorNode implements AutoCloseable {
     private final ReleaseService releases;
     private final List<BackgroundTask> periodicTasks;
 
-    public CoordinatorNode(NodeRuntime runtime) {
+    public CoordinatorNode(ClusterRuntime runtime) {
         this.runtime = runtime;
-        NodeHealth health = new NodeHealth(runtime);
+        NodeHealth health = new NodeHealth(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels());
         runtime.getRemoteFiles()
                 .setReachabilityFilter(
                         node -> health.findSurvivingNode(node.id()).isPresent());
-        ClusterClock clock = new ClusterClock(runtime, health);
+        ClusterClock clock = new ClusterClock(runtime.getConfiguration(), runtime.getMembership(), health);
         PartialLeases leases = new PartialLeases(health);
         AttachedTables attachedTables = new AttachedTables();
         AdmissionQueue admission = createAdmissionQueue(runtime);
-        this.localExecutor = new TaskExecutor(runtime, attachedTables, (_, _) -> {
-            throw new IllegalStateException("a coordinator holds no chunks");
-        });
-        this.preparer = new QueryPreparer(runtime);
-        QueryRunner runner = new QueryRunner(runtime, health, localExecutor, attachedTables, leases, admission);
-        SynchronousQueries queries =
-                new SynchronousQueries(runtime, preparer, runner, leases, localExecutor.getFetcher());
-        this.router = new QueryRouter(runtime, health, queries);
-        this.jobs = new JobManager(runtime, clock, preparer, runner, leases, localExecutor.getFetcher());
-        this.peerService = new PeerService(runtime, health, router, queries, jobs::openResult);
-        this.runningQueries = new ClusterQueries(runtime, runner.getRegistry());
-        this.releases = new ReleaseService(runtime);
+        this.localExecutor = new TaskExecutor(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getFileStore(),
+                runtime.getReplicatedFiles(),
+                attachedTables,
+                (_, _) -> {
+                    throw new IllegalStateException("a coordinator holds no chunks");
+                });
+        this.preparer =
+                new QueryPreparer(runtime.getConfiguration(), runtime.getMembership(), runtime.getReleaseCatalog());
+        QueryRunner runner = new QueryRunner(
+                runtime.getConfiguration(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                health,
+                localExecutor,
+                attachedTables,
+                leases,
+                admission);
+        SynchronousQueries queries = new SynchronousQueries(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                preparer,
+                runner,
+                leases,
+                localExecutor.getFetcher());
+        this.router = new QueryRouter(
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getReleaseCatalog(),
+                health,
+                queries);
+        this.jobs = new JobManager(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getServer(),
+                runtime.getMetadataStore(),
+                runtime.getReplicatedFiles(),
+                runtime.getReleaseCatalog(),
+                clock,
+                preparer,
+                runner,
+                leases,
+                localExecutor.getFetcher());
+        this.peerService = new PeerService(runtime.getReleaseCatalog(), health, router, queries, jobs::openResult);
+        this.runningQueries = new ClusterQueries(runtime.getMembership(), runtime.getChannels(), runner.getRegistry());
+        this.releases = new ReleaseService(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getMetadataStore(),
+                runtime.getReplicatedFiles(),
+                runtime.getReleaseCatalog());
         this.periodicTasks = List.of(
                 new BackgroundTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
                 new BackgroundTask(
@@ -70,7 +131,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** The live coordinators divide the cluster's slots equally, which needs no communication for each scan. */
-    private static AdmissionQueue createAdmissionQueue(NodeRuntime runtime) {
+    private static AdmissionQueue createAdmissionQueue(ClusterRuntime runtime) {
         Settings settings = runtime.getConfiguration().settings();
         int clusterSlotCount = settings.getValue(NodeSettings.ADMISSION_SCAN_SLOTS);
         AdmissionQueue admission = new AdmissionQueue(
@@ -89,17 +150,13 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public void start() {
-        runtime.addService(new TaskService(localExecutor));
-        runtime.addService(peerService);
-        runtime.addService(runningQueries);
+        runtime.getServer().addService(new TaskService(localExecutor));
+        runtime.getServer().addService(peerService);
+        runtime.getServer().addService(runningQueries);
         preparer.warmUp();
         router.start();
         periodicTasks.forEach(BackgroundTask::startWithRun);
         jobs.start();
-    }
-
-    public NodeRuntime getRuntime() {
-        return runtime;
     }
 
     public QueryService getQueryService() {

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -34,20 +33,6 @@ public final class ChunkLedger<P> {
         acceptedUnits.or(units);
         entries.put(units.first(), new Entry<>(units.clone(), partial));
         return true;
-    }
-
-    /** Removes the matching partials and returns their units, which are missing again. */
-    public RoaringBitmap revoke(Predicate<P> isLost) {
-        RoaringBitmap revokedUnits = new RoaringBitmap();
-        entries.values().removeIf(entry -> {
-            boolean lost = isLost.test(entry.partial());
-            if (lost) {
-                revokedUnits.or(entry.units());
-            }
-            return lost;
-        });
-        acceptedUnits.andNot(revokedUnits);
-        return revokedUnits;
     }
 
     /** Removes the partial that was accepted with exactly these units. */

@@ -28,7 +28,8 @@ class ChunkLedgerTest {
         ledger.accept(bitmapOf(1, 2), "kept");
         ledger.accept(bitmapOf(3, 4), "lost");
         assertThat(ledger.isComplete()).isTrue();
-        assertThat(ledger.revoke("lost"::equals).toArray()).containsExactly(3, 4);
+        ledger.remove(bitmapOf(3, 4));
+        assertThat(ledger.getMissingUnits().toArray()).containsExactly(3, 4);
         assertThat(ledger.isComplete()).isFalse();
         assertThat(ledger.accept(bitmapOf(3, 4), "retried")).isTrue();
         assertThat(ledger.getPartials()).containsExactly("kept", "retried");

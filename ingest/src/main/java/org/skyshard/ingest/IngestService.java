@@ -9,8 +9,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -42,7 +47,8 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     /** The heap for one running unit, which holds a Parquet row group of 48 MB and its growth beside its sort. */
     private static final long MINIMUM_UNIT_BYTES = 192 << 20;
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final RpcChannels channels;
     private final UnitStore store;
     private final UnitRunner runner;
     private final RunningUnits units;
@@ -58,17 +64,24 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     /** By release. */
     private final Map<String, Set<String>> liveWorkerIds = new ConcurrentHashMap<>();
 
-    public IngestService(NodeRuntime runtime) {
-        this.runtime = runtime;
-        long memoryBytes = runtime.getConfiguration().memoryBytes();
-        int threadCount = Math.clamp(
-                memoryBytes / MINIMUM_UNIT_BYTES, 1, runtime.getConfiguration().coreCount());
-        store = new UnitStore(runtime.getFileStore());
-        runner = new UnitRunner(runtime, store, threadCount, (long) (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
+    public IngestService(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            RpcChannels channels,
+            FileStore fileStore,
+            RemoteFiles remoteFiles) {
+        this.localNode = localNode;
+        this.channels = channels;
+        long memoryBytes = configuration.memoryBytes();
+        int threadCount = Math.clamp(memoryBytes / MINIMUM_UNIT_BYTES, 1, configuration.coreCount());
+        store = new UnitStore(fileStore);
+        runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, (long)
+                (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
         // Half of these threads wait for the disk or for their turn to compute.
         units = new RunningUnits(runner, ExecutionThreads.createBulkPool("ingest", 2 * threadCount));
         diskExecutor = ExecutionThreads.createBulkPool("ingest-disk", threadCount + 4);
-        retention = new UnitRetention(runtime.getFileStore(), release -> {
+        retention = new UnitRetention(fileStore, release -> {
             phases.remove(release);
             liveWorkerIds.remove(release);
             units.cancelRelease(release);
@@ -82,7 +95,8 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         RpcErrors.sendResponse(observer, () -> {
             String release = context.getKey().getRelease();
             retention.registerLoad(release, context.getDirectory());
-            ShuffleReader input = new ShuffleReader(runtime, store, context, worker -> isLive(release, worker));
+            ShuffleReader input =
+                    new ShuffleReader(localNode, channels, store, context, worker -> isLive(release, worker));
             phases.computeIfAbsent(release, _ -> createContextMap())
                     .put(context.getId(), new LoadPhase(context, input));
             return Acknowledgment.getDefaultInstance();

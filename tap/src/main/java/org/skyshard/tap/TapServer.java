@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
@@ -72,7 +72,7 @@ public final class TapServer implements AutoCloseable {
     }
 
     /** Serves a coordinator. Its setting {@code http.configuration} names the configuration file. */
-    public static TapServer start(NodeRuntime runtime, CoordinatorNode coordinator) {
+    public static TapServer start(ClusterRuntime runtime, CoordinatorNode coordinator) {
         NodeConfiguration node = runtime.getConfiguration();
         TapOptions options = new TapOptions(
                 node.bindHost(),
@@ -84,7 +84,11 @@ public final class TapServer implements AutoCloseable {
                         .orElse(null));
         return new TapServer(
                 options,
-                new ClusterBackend(runtime, coordinator.getQueryService(), coordinator.getJobService()),
+                new ClusterBackend(
+                        runtime.getMembership(),
+                        runtime.getReleaseCatalog(),
+                        coordinator.getQueryService(),
+                        coordinator.getJobService()),
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
                         new ReleaseRoutes(coordinator.getReleaseService())));

@@ -136,7 +136,13 @@ public final class ProcessCluster implements AutoCloseable {
     }
 
     /** Starts one stopped node with some settings replaced; returns when it serves. */
-    public synchronized void restartNode(String nodeId, Map<String, String> changedSettings) throws IOException {
+    public void restartNode(String nodeId, Map<String, String> changedSettings) throws IOException {
+        restartWithSettings(changedSettings, nodeId);
+    }
+
+    /** Like {@link #restartNodes}, with some settings replaced. */
+    public synchronized void restartWithSettings(Map<String, String> changedSettings, String... nodeIds)
+            throws IOException {
         ClusterLayout layout = cluster.getLayout();
         Map<String, String> settings = new HashMap<>(layout.settings());
         settings.putAll(changedSettings);
@@ -153,7 +159,11 @@ public final class ProcessCluster implements AutoCloseable {
                         layout.coordinatorMemoryBytes(),
                         settings,
                         layout.jvmOptions()));
-        changed.startNodes(List.of(changed.getNode(nodeId)), _ -> {});
+        changed.startNodes(
+                nodeIds.length == 0
+                        ? changed.listNodes()
+                        : Arrays.stream(nodeIds).map(changed::getNode).toList(),
+                _ -> {});
     }
 
     /** Starts the named nodes, or all nodes if none is named, unless they are running; returns when they serve. */

@@ -3,9 +3,11 @@ package org.skyshard.worker;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -18,7 +20,8 @@ import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Searches the ID index on other workers, for a stage that routes rows by ID. A failure is never "no such ID". Thread-safe. */
-record PeerIdLocator(NodeRuntime runtime) implements ReleaseRouter.KeyLocator {
+record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases releases)
+        implements ReleaseRouter.KeyLocator {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
     @Override
@@ -48,16 +51,14 @@ record PeerIdLocator(NodeRuntime runtime) implements ReleaseRouter.KeyLocator {
 
     private ChunkRowsList searchShard(int shard, LocateIdsRequest request) {
         String lastError = "";
-        for (String workerId : runtime.getWorkerReleases()
-                .getPlacement(request.getManifestHash())
-                .getReplicas(shard)) {
+        for (String workerId : releases.getPlacement(request.getManifestHash()).getReplicas(shard)) {
             try {
-                NodeInfo worker = runtime.getMembership().findNode(workerId).orElse(null);
+                NodeInfo worker = membership.findNode(workerId).orElse(null);
                 if (worker != null) {
-                    return RpcErrors.invokeCall(() -> ChunkServiceGrpc.newBlockingStub(
-                                    runtime.getChannels().getChannel(worker, Lane.BULK))
-                            .withDeadlineAfter(CALL_TIMEOUT)
-                            .locateIds(request));
+                    return RpcErrors.invokeCall(
+                            () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+                                    .withDeadlineAfter(CALL_TIMEOUT)
+                                    .locateIds(request));
                 }
             } catch (SkyshardException e) {
                 if (!e.getCode().isRetryable()) {

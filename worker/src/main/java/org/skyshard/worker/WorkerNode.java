@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.exchange.task.RunningTask;
@@ -19,7 +19,7 @@ import org.skyshard.worker.schedule.ScheduleLimits;
 
 /** Assembles a worker's services. */
 public final class WorkerNode implements AutoCloseable {
-    private final NodeRuntime runtime;
+    private final ClusterRuntime runtime;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
 
@@ -30,10 +30,16 @@ public final class WorkerNode implements AutoCloseable {
     private final TaskService taskService;
     private final IngestService ingest;
 
-    public WorkerNode(NodeRuntime runtime) {
+    public WorkerNode(ClusterRuntime runtime) {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
-        this.storage = new WorkerStorage(runtime);
+        this.storage = new WorkerStorage(
+                runtime.getConfiguration(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getFileStore(),
+                runtime.getWorkerReleases());
         long heapBytes = configuration.memoryBytes();
         boolean local =
                 new InetSocketAddress(configuration.bindHost(), 0).getAddress().isLoopbackAddress();
@@ -58,9 +64,24 @@ public final class WorkerNode implements AutoCloseable {
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);
-        this.executor = new TaskExecutor(runtime, storage, this::runChunkTask);
+        this.executor = new TaskExecutor(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                runtime.getFileStore(),
+                runtime.getReplicatedFiles(),
+                storage,
+                this::runChunkTask);
         this.taskService = new TaskService(executor);
-        this.ingest = new IngestService(runtime);
+        this.ingest = new IngestService(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getChannels(),
+                runtime.getFileStore(),
+                runtime.getRemoteFiles());
     }
 
     private void runChunkTask(RunningTask task, Fragment fragment) {
@@ -81,9 +102,10 @@ public final class WorkerNode implements AutoCloseable {
     }
 
     public void start() {
-        runtime.addService(taskService);
-        runtime.addService(ingest);
-        runtime.addDiskBoundService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
+        runtime.getServer().addService(taskService);
+        runtime.getServer().addService(ingest);
+        runtime.getServer()
+                .addDiskBoundService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
     }
 
     @Override

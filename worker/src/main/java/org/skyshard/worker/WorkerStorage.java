@@ -4,11 +4,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.replica.WorkerReleases;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
@@ -38,17 +41,23 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
     private final Subscription invalidation;
     private final BackgroundTask bufferRelease;
 
-    WorkerStorage(NodeRuntime runtime) {
-        this.locator = new PeerIdLocator(runtime);
-        this.releases = runtime.getWorkerReleases();
-        this.store = new ChunkStore(runtime.getFileStore()::resolvePath, readOptions(runtime.getConfiguration()));
+    WorkerStorage(
+            NodeConfiguration configuration,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            FileStore fileStore,
+            WorkerReleases releases) {
+        this.locator = new PeerIdLocator(membership, channels, releases);
+        this.releases = releases;
+        this.store = new ChunkStore(fileStore::resolvePath, readOptions(configuration));
         this.invalidation = releases.addInvalidationListener(store::evictFiles);
         this.bufferRelease =
                 new BackgroundTask("scan-buffers", Duration.ofSeconds(20), store.getScanStore()::freeIdleBuffers);
         bufferRelease.start();
-        runtime.getCounters().registerGauge("scan_bytes_read", store.getScanStore()::getBytesRead);
-        runtime.getCounters().registerGauge("scan_buffer_bytes", store.getScanStore()::getBufferBytes);
-        runtime.getCounters().registerGauge("lookup_bytes_read", store::getLookupBytesRead);
+        counters.registerGauge("scan_bytes_read", store.getScanStore()::getBytesRead);
+        counters.registerGauge("scan_buffer_bytes", store.getScanStore()::getBufferBytes);
+        counters.registerGauge("lookup_bytes_read", store::getLookupBytesRead);
     }
 
     private static StorageOptions readOptions(NodeConfiguration configuration) {

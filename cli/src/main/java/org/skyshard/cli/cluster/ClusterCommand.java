@@ -48,17 +48,15 @@ public final class ClusterCommand {
                 : nodeIds.stream().distinct().map(cluster::getNode).toList();
     }
 
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "The cluster's directory.")
+        Path directory = Path.of("");
+    }
+
     @Command(name = "status", description = "List the processes of a local cluster.")
-    void printStatus(
-            @Option(
-                            names = "--dir",
-                            required = true,
-                            paramLabel = "DIRECTORY",
-                            description = "The cluster's directory.")
-                    Path directory,
-            @Option(names = "--json", description = "Print JSON.") boolean json)
+    void printStatus(@Mixin DirectoryOption option, @Option(names = "--json", description = "Print JSON.") boolean json)
             throws IOException {
-        List<NodeStatus> nodes = LocalCluster.openCluster(directory).listNodes().stream()
+        List<NodeStatus> nodes = LocalCluster.openCluster(option.directory).listNodes().stream()
                 .map(ClusterCommand::describeNode)
                 .toList();
         if (json) {
@@ -74,18 +72,13 @@ public final class ClusterCommand {
 
     @Command(name = "stop", description = "Stop a local cluster. Its data stays.")
     void stopCluster(
-            @Option(
-                            names = "--dir",
-                            required = true,
-                            paramLabel = "DIRECTORY",
-                            description = "The cluster's directory.")
-                    Path directory,
+            @Mixin DirectoryOption option,
             @Option(names = "--node", paramLabel = "ID", description = "Stop only this node; repeatable.") @Nullable
                     List<String> nodeIds)
             throws IOException {
-        LocalCluster cluster = LocalCluster.openCluster(directory);
+        LocalCluster cluster = LocalCluster.openCluster(option.directory);
         cluster.stopNodes(selectNodes(cluster, nodeIds));
-        System.out.println("Stopped. The data is in " + directory + ".");
+        System.out.println("Stopped. The data is in " + option.directory + ".");
     }
 
     @Command(

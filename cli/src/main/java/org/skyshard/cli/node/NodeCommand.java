@@ -96,7 +96,11 @@ public final class NodeCommand {
                             new IdleHeapReleaser(runtime.getConfiguration().settings()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
-                    components.accept(ExecutorWarmUp.startWarmUp(runtime, IdleHeapReleaser::releaseHeap));
+                    components.accept(ExecutorWarmUp.startWarmUp(
+                            runtime.getConfiguration(),
+                            runtime.getCounters(),
+                            runtime.getFileStore(),
+                            IdleHeapReleaser::releaseHeap));
                 });
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -45,8 +46,7 @@ class ReplicatedFilesTest {
 
     @Test
     void readsAndRepairsWithOneIntactReplica() throws IOException {
-        FileReference reference = FileReference.parseBytes(
-                files.writeFile("results/a/part", data, 3).toBytes());
+        FileReference reference = files.writeFile("results/a/part", data, 3);
         assertThat(reference.holderIds()).hasSize(3);
         assertThat(files.repairFile(reference, 3)).isEqualTo(reference);
         cluster.stopNode(reference.holderIds().get(0));
@@ -129,8 +129,10 @@ class ReplicatedFilesTest {
                 .hasMessageContaining("outside the file store");
         NodeInfo formerOwnerOfAddress = NodeInfo.fromMessage(
                 worker.toMessage().toBuilder().setId("worker-9").build());
-        assertThatThrownBy(() -> coordinator.fetchCounters(formerOwnerOfAddress))
+        assertThatThrownBy(() -> CounterService.fetchCounters(coordinator.getChannels(), formerOwnerOfAddress))
                 .hasMessageContaining("expected node worker-9");
-        assertThat(coordinator.fetchCounters(worker).get("cpu_nanos")).isPositive();
+        assertThat(CounterService.fetchCounters(coordinator.getChannels(), worker)
+                        .get("cpu_nanos"))
+                .isPositive();
     }
 }

@@ -24,6 +24,7 @@ import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.CounterServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.setting.Settings;
@@ -101,7 +102,8 @@ class NodeCredentialsTest {
                         configureNode("worker", NodeRole.WORKER, "127.0.0.1", addresses, credentials.directory()));
                 ClusterRuntime coordinator = new ClusterRuntime(configureNode(
                         "coordinator", NodeRole.COORDINATOR, "127.0.0.1", addresses, credentials.directory()))) {
-            assertThat(coordinator.fetchCounters(worker.getLocalNode())).containsKey("cpu_nanos");
+            assertThat(CounterService.fetchCounters(coordinator.getChannels(), worker.getLocalNode()))
+                    .containsKey("cpu_nanos");
             Concurrency.mapInParallel(Arrays.asList(null, foreign), rejected -> {
                 try (GrpcChannels channels = new GrpcChannels(rejected);
                         ZooKeeperStore store = new ZooKeeperStore(addresses, SESSION_TIMEOUT, rejected)) {

@@ -20,15 +20,6 @@ public final class Batches {
         return builder.build();
     }
 
-    /** As {@link #fromRows}, with an array for each row. */
-    public static Batch of(List<DataType> types, @Nullable Object[]... rows) {
-        BatchBuilder builder = new BatchBuilder(types);
-        for (@Nullable Object[] row : rows) {
-            builder.appendObjects(row);
-        }
-        return builder.build();
-    }
-
     /** Returns the rows as {@link ColumnVector#getObject} gives them. Not for inner loops. */
     public static List<List<@Nullable Object>> toRows(Batch batch) {
         List<List<@Nullable Object>> rows = new ArrayList<>(batch.rowCount());

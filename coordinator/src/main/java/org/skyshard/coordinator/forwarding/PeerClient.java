@@ -8,10 +8,11 @@ import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -34,11 +35,13 @@ import org.skyshard.executor.api.FrameCodec;
 final class PeerClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final NodeRuntime runtime;
+    private final Counters counters;
+    private final RpcChannels channels;
     private final NodeHealth health;
 
-    PeerClient(NodeRuntime runtime, NodeHealth health) {
-        this.runtime = runtime;
+    PeerClient(Counters counters, RpcChannels channels, NodeHealth health) {
+        this.counters = counters;
+        this.channels = channels;
         this.health = health;
     }
 
@@ -58,7 +61,7 @@ final class PeerClient {
     }
 
     private QueryResult openResult(NodeInfo peer, ForwardedRequest request) {
-        runtime.getCounters().getCounter("forwarded_requests").increment();
+        counters.getCounter("forwarded_requests").increment();
         BlockingClientCall<?, ResultHeader> call =
                 createStub(peer, Lane.INTERACTIVE).openResult(request);
         Runnable cancellation = () -> call.cancel("the result is no longer needed", null);
@@ -137,6 +140,6 @@ final class PeerClient {
     }
 
     private ForwardingServiceGrpc.ForwardingServiceBlockingV2Stub createStub(NodeInfo peer, Lane lane) {
-        return ForwardingServiceGrpc.newBlockingV2Stub(runtime.getChannels().getChannel(peer, lane));
+        return ForwardingServiceGrpc.newBlockingV2Stub(channels.getChannel(peer, lane));
     }
 }

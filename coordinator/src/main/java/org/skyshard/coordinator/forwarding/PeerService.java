@@ -17,7 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -57,7 +57,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
         void runCall() throws InterruptedException;
     }
 
-    private final NodeRuntime runtime;
+    private final ReleaseCatalog catalog;
     private final NodeHealth health;
     private final QueryRouter router;
     private final QueryService localQueries;
@@ -66,12 +66,12 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
     private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
 
     public PeerService(
-            NodeRuntime runtime,
+            ReleaseCatalog catalog,
             NodeHealth health,
             QueryRouter router,
             QueryService localQueries,
             Function<String, QueryResult> localJobResults) {
-        this.runtime = runtime;
+        this.catalog = catalog;
         this.health = health;
         this.router = router;
         this.localQueries = localQueries;
@@ -84,7 +84,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 observer,
                 () -> ConnectivityResponse.newBuilder()
                         .setConnected(router.isLocal()
-                                && !runtime.getReleaseCatalog().isPinningBlocked(PROBE_TIMEOUT)
+                                && !catalog.isPinningBlocked(PROBE_TIMEOUT)
                                 && (request.getWorkerIdsCount() == 0 || reachesAnyWorker(request.getWorkerIdsList())))
                         .build());
     }

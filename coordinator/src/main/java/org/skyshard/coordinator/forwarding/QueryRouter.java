@@ -5,9 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryRequest;
@@ -29,7 +32,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     /** An older query keeps its progress, and moves only if it fails. */
     static final Duration MAXIMUM_RESTART_AGE = Duration.ofSeconds(5);
 
-    private final NodeRuntime runtime;
+    private final Counters counters;
     private final QueryService localQueries;
     private final RouteSelector selector;
     private final PeerClient peerClient;
@@ -38,11 +41,18 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             new BackgroundTask("route-selection", SELECTION_INTERVAL, this::updateRoute);
     private volatile Route route = Route.LOCAL;
 
-    public QueryRouter(NodeRuntime runtime, NodeHealth health, QueryService localQueries) {
-        this.runtime = runtime;
+    public QueryRouter(
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            ReleaseCatalog catalog,
+            NodeHealth health,
+            QueryService localQueries) {
+        this.counters = counters;
         this.localQueries = localQueries;
-        selector = new RouteSelector(runtime, health);
-        peerClient = new PeerClient(runtime, health);
+        selector = new RouteSelector(localNode, membership, channels, catalog, health);
+        peerClient = new PeerClient(counters, channels, health);
     }
 
     public void start() {
@@ -123,7 +133,7 @@ public final class QueryRouter implements QueryService, AutoCloseable {
         return switch (selected) {
             case Route.Forward(NodeInfo peer) -> peerClient.executeQuery(peer, request);
             case Route.Redirect(NodeInfo peer) -> {
-                runtime.getCounters().getCounter("redirected_queries").increment();
+                counters.getCounter("redirected_queries").increment();
                 throw new RedirectException(peer.url());
             }
             case Route.Local _ -> throw new IllegalArgumentException("the route is local");

@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ConnectivityRequest;
 import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
@@ -32,18 +34,29 @@ final class RouteSelector {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(600);
     private static final int SAMPLED_WORKER_COUNT = 4;
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final Membership membership;
+    private final RpcChannels channels;
+    private final ReleaseCatalog catalog;
     private final NodeHealth health;
     private long cutOffNanos = System.nanoTime() - FLAPPING_PERIOD.toNanos();
 
-    RouteSelector(NodeRuntime runtime, NodeHealth health) {
-        this.runtime = runtime;
+    RouteSelector(
+            NodeInfo localNode,
+            Membership membership,
+            RpcChannels channels,
+            ReleaseCatalog catalog,
+            NodeHealth health) {
+        this.localNode = localNode;
+        this.membership = membership;
+        this.channels = channels;
+        this.catalog = catalog;
         this.health = health;
     }
 
     /** Probes one worker, for a query that may be waiting for something other than a task, such as a new manifest. */
     void probeRandomWorker() {
-        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        List<NodeInfo> workers = membership.getWorkers();
         if (!workers.isEmpty()) {
             health.requestProbe(workers.get(ThreadLocalRandom.current().nextInt(workers.size()))
                     .id());
@@ -65,16 +78,14 @@ final class RouteSelector {
     }
 
     private Route findRoute() {
-        List<NodeInfo> peers = shuffleNodes(runtime.getMembership().getCoordinators());
-        peers.removeIf(node -> node.id().equals(runtime.getLocalNode().id()));
+        List<NodeInfo> peers = shuffleNodes(membership.getCoordinators());
+        peers.removeIf(node -> node.id().equals(localNode.id()));
         if (peers.isEmpty()
                 || (!isReleaseUnknown()
                         && health.listSilentNodes(SUSPICION_DELAY).isEmpty())) {
             return Route.LOCAL;
         }
-        Iterables.concat(
-                        peers,
-                        Iterables.limit(shuffleNodes(runtime.getMembership().getWorkers()), SAMPLED_WORKER_COUNT))
+        Iterables.concat(peers, Iterables.limit(shuffleNodes(membership.getWorkers()), SAMPLED_WORKER_COUNT))
                 .forEach(node -> health.requestProbe(node.id()));
         Set<String> silentIds = health.listSilentNodes(getSilenceTimeout());
         List<NodeInfo> answeringPeers =
@@ -97,13 +108,13 @@ final class RouteSelector {
     }
 
     private boolean isReleaseUnknown() {
-        return runtime.getReleaseCatalog().isPinningBlocked(getSilenceTimeout());
+        return catalog.isPinningBlocked(getSilenceTimeout());
     }
 
     /** Returns nothing if only one of several workers is silent, because other replicas then serve its chunks. */
     private List<String> sampleSilentWorkers() {
         Set<String> silentIds = health.listSilentNodes(getSilenceTimeout());
-        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        List<NodeInfo> workers = membership.getWorkers();
         List<String> sample = shuffleNodes(workers).stream()
                 .map(NodeInfo::id)
                 .filter(silentIds::contains)
@@ -114,7 +125,7 @@ final class RouteSelector {
 
     private boolean isPeerConnected(NodeInfo peer) {
         try {
-            return ForwardingServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(peer, Lane.INTERACTIVE))
+            return ForwardingServiceGrpc.newBlockingStub(channels.getChannel(peer, Lane.INTERACTIVE))
                     .withDeadlineAfter(PEER_TIMEOUT)
                     .checkConnectivity(ConnectivityRequest.newBuilder()
                             .addAllWorkerIds(sampleSilentWorkers())

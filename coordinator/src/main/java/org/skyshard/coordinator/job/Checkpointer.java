@@ -103,10 +103,7 @@ final class Checkpointer {
         } catch (SkyshardException e) {
             boolean holderAbsent = context.runner().hasUnreachableWorkers()
                     || file.getHolderIdsList().stream()
-                            .anyMatch(id -> context.runtime()
-                                    .getMembership()
-                                    .findNode(id)
-                                    .isEmpty());
+                            .anyMatch(id -> context.membership().findNode(id).isEmpty());
             if (!e.getCode().isRetryable() || waitsForHolders && holderAbsent) {
                 throw e;
             }
@@ -144,7 +141,7 @@ final class Checkpointer {
             }
             pending.set(new PendingWrite(new SavedState(plan, snapshot), version, acceptedUnitCount));
         }
-        if (!writing && context.runtime().getMembership().isConnected()) {
+        if (!writing && context.membership().isConnected()) {
             writing = true;
             Thread.startVirtualThread(this::writePendingState);
         }

@@ -1,7 +1,13 @@
 package org.skyshard.coordinator.job;
 
 import java.util.concurrent.Semaphore;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.table.PersonalTables;
@@ -13,7 +19,13 @@ import org.skyshard.exchange.partial.PartialFetcher;
 
 /** The services that the parts of the job system share. */
 record JobContext(
-        NodeRuntime runtime,
+        NodeInfo localNode,
+        Counters counters,
+        Membership membership,
+        RpcChannels channels,
+        RpcServer server,
+        MetadataStore metadataStore,
+        ReleaseCatalog catalog,
         JobStore store,
         JobFiles files,
         ClusterClock clock,
@@ -26,6 +38,6 @@ record JobContext(
         ByteQuotas byteQuotas,
         PersonalTables tables) {
     String getLocalOwnerName() {
-        return runtime.getLocalNode().getProcessName();
+        return localNode.getProcessName();
     }
 }

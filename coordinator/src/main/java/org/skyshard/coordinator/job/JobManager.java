@@ -12,11 +12,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
@@ -84,21 +90,34 @@ public final class JobManager implements JobService, AutoCloseable {
     private List<Subscription> watches = List.of();
 
     public JobManager(
-            NodeRuntime runtime,
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            RpcServer server,
+            MetadataStore metadataStore,
+            ReplicatedFiles replicatedFiles,
+            ReleaseCatalog catalog,
             ClusterClock clock,
             QueryPreparer preparer,
             QueryRunner runner,
             PartialLeases leases,
             PartialFetcher fetcher) {
-        Settings settings = runtime.getConfiguration().settings();
-        TableDirectory directory = new TableDirectory(runtime.getMetadataStore(), settings);
-        this.store = new JobStore(runtime.getMetadataStore(), runtime.getReleaseCatalog(), directory);
-        this.files = new JobFiles(
-                runtime.getReplicatedFiles(), Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
-        this.lister = new JobLister(runtime.getMetadataStore(), store);
+        Settings settings = configuration.settings();
+        TableDirectory directory = new TableDirectory(metadataStore, settings);
+        this.store = new JobStore(metadataStore, catalog, directory);
+        this.files = new JobFiles(replicatedFiles, Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
+        this.lister = new JobLister(metadataStore, store);
         this.attachments = new JobAttachments(store, files);
         this.context = new JobContext(
-                runtime,
+                localNode,
+                counters,
+                membership,
+                channels,
+                server,
+                metadataStore,
+                catalog,
                 store,
                 files,
                 clock,
@@ -107,9 +126,16 @@ public final class JobManager implements JobService, AutoCloseable {
                 leases,
                 fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
-                new UploadBudget(runtime.getConfiguration().memoryBytes() / 3),
+                new UploadBudget(configuration.memoryBytes() / 3),
                 new ByteQuotas(lister),
-                new PersonalTables(runtime, store, files, directory, new SynchronousJobs(this)::runJob));
+                new PersonalTables(
+                        configuration,
+                        membership,
+                        metadataStore,
+                        store,
+                        files,
+                        directory,
+                        new SynchronousJobs(this)::runJob));
         preparer.setUserTables(context.tables());
         this.retention = settings.getValue(NodeSettings.JOB_RETENTION);
         this.supervisor = new JobSupervisor(context);
@@ -129,22 +155,22 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     public void start() {
-        context.runtime().addService(supervisor);
-        context.runtime().addService(new JobStateReporter(context.runtime().getMetadataStore(), store));
-        context.runtime().getCounters().registerGauge("active_jobs", supervisor::getRunningCount);
+        context.server().addService(supervisor);
+        context.server().addService(new JobStateReporter(context.metadataStore(), store));
+        context.counters().registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
-        context.runtime().addService(new DrainReporter(sweeper, sweeping::requestRun));
+        context.server().addService(new DrainReporter(sweeper, sweeping::requestRun));
         watches = List.of(
                 sweeper.watchJobs(),
                 watchCoordinators(),
-                context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
+                context.metadataStore().watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
         sweeping.startWithRun();
         scrubbing.start();
     }
 
     /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */
     private Subscription watchCoordinators() {
-        Membership membership = context.runtime().getMembership();
+        Membership membership = context.membership();
         AtomicReference<List<NodeInfo>> known = new AtomicReference<>(membership.getCoordinators());
         return membership.addListener(() -> {
             List<NodeInfo> coordinators = membership.getCoordinators();

@@ -125,12 +125,12 @@ final class JobRun implements Runnable {
             }
             if (attempt == 0
                     || tracker.getProgress().acceptedUnitCount() > acceptedCount
-                    || !context.runtime().getMembership().isConnected()) {
+                    || !context.membership().isConnected()) {
                 retryDeadlineNanos = System.nanoTime() + MAXIMUM_RETRY_DURATION.toNanos();
             }
             boolean retry = failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE
                     ? System.nanoTime() - startupDeadlineNanos < 0
-                            || !context.runtime().getMembership().isConnected()
+                            || !context.membership().isConnected()
                     : failure.getCode().isRetryable() && System.nanoTime() - retryDeadlineNanos < 0;
             if (!retry) {
                 handOverOrFail(failure);
@@ -194,9 +194,8 @@ final class JobRun implements Runnable {
 
     /** If registered workers are unreachable from here, this coordinator may be the isolated one: another tries once. */
     private void handOverOrFail(SkyshardException failure) {
-        List<NodeInfo> others = context.runtime().getMembership().getCoordinators().stream()
-                .filter(node ->
-                        !node.id().equals(context.runtime().getLocalNode().id()))
+        List<NodeInfo> others = context.membership().getCoordinators().stream()
+                .filter(node -> !node.id().equals(context.localNode().id()))
                 .toList();
         boolean possiblyIsolated =
                 (failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE || failure.getCode() == ErrorCode.UNAVAILABLE)

@@ -52,10 +52,8 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     void start() {
         subscriptions = List.of(
-                context.runtime()
-                        .getMetadataStore()
-                        .watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
-                context.runtime().getMembership().addListener(takeover::requestRun));
+                context.metadataStore().watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
+                context.membership().addListener(takeover::requestRun));
         reconciliation.startWithRun();
         takeover.startWithRun();
     }
@@ -131,7 +129,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private void takeOverJobs() {
         List<String> liveOwners = listLiveOwners();
         int localIndex = liveOwners.indexOf(owner);
-        if (localIndex < 0 || !context.runtime().getMembership().isConnected()) {
+        if (localIndex < 0 || !context.membership().isConnected()) {
             return;
         }
         for (String formerOwner : context.store().listOwners()) {
@@ -149,7 +147,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     }
 
     private List<String> listLiveOwners() {
-        return context.runtime().getMembership().getCoordinators().stream()
+        return context.membership().getCoordinators().stream()
                 .map(NodeInfo::getProcessName)
                 .toList();
     }
@@ -158,7 +156,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         JobRecord updated = JobLease.takeOver(context.store(), id, formerOwner, owner);
         if (JobStore.isActive(updated) && updated.getOwner().equals(owner)) {
             LOG.info("took over job {} from {} in epoch {}", id, formerOwner, updated.getEpoch());
-            context.runtime().getCounters().getCounter("resumed_jobs").increment();
+            context.counters().getCounter("resumed_jobs").increment();
             startJob(updated);
         }
     }

@@ -88,7 +88,7 @@ final class JobSweeper {
         context.store()
                 .addEndListener(record -> Thread.startVirtualThread(
                         () -> missingReplicas.trackJob(record.getId(), listFilesOrUnknown(record))));
-        Subscription records = context.runtime().getMetadataStore().watchSubtree(JobIds.ROOT, path -> {
+        Subscription records = context.metadataStore().watchSubtree(JobIds.ROOT, path -> {
             if (path.equals(JobIds.ROOT)) {
                 changesMissed.set(true);
             } else if (JobIds.isValid(JobIds.getId(path))) {
@@ -112,14 +112,14 @@ final class JobSweeper {
     }
 
     void sweepJobs() {
-        List<String> coordinators = context.runtime().getMembership().getCoordinators().stream()
+        List<String> coordinators = context.membership().getCoordinators().stream()
                 .map(NodeInfo::id)
                 .toList();
-        int localIndex = coordinators.indexOf(context.runtime().getLocalNode().id());
+        int localIndex = coordinators.indexOf(context.localNode().id());
         if (localIndex < 0) {
             return;
         }
-        List<NodeInfo> eligibleWorkers = context.runtime().getReleaseCatalog().getPlacementWorkers();
+        List<NodeInfo> eligibleWorkers = context.catalog().getPlacementWorkers();
         index.beginSweep(eligibleWorkers);
         updateIndex(new Share(localIndex, coordinators.size()));
         int failureCount = 0;
@@ -127,8 +127,7 @@ final class JobSweeper {
             try {
                 context.store().findRecord(id).ifPresentOrElse(this::sweepJob, () -> index.removeJob(id));
             } catch (SkyshardException e) {
-                if (e.getCode() == ErrorCode.CANCELLED
-                        || !context.runtime().getMembership().isConnected()) {
+                if (e.getCode() == ErrorCode.CANCELLED || !context.membership().isConnected()) {
                     throw e;
                 }
                 LOG.atLevel(++failureCount <= WARNINGS_PER_SWEEP ? Level.WARN : Level.DEBUG)
@@ -259,7 +258,7 @@ final class JobSweeper {
 
     /** Deletes the files of a job whose tombstone is committed, and then the tombstone, unless a query still reads its result. */
     void removeJob(JobRecord tombstone) {
-        if (!new ResultPins(context.runtime().getMetadataStore()).deleteDirectory(tombstone.getId())) {
+        if (!new ResultPins(context.metadataStore()).deleteDirectory(tombstone.getId())) {
             return;
         }
         String directory = JobFiles.getDirectory(tombstone.getId());
@@ -280,7 +279,7 @@ final class JobSweeper {
                 ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
                 : context.files().getReplicatedFiles().deleteByPrefix(directory);
         deleted &= holderIds.stream()
-                .allMatch(id -> context.runtime().getMembership().findNode(id).isPresent());
+                .allMatch(id -> context.membership().findNode(id).isPresent());
         if (deleted || context.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
             context.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
         }

@@ -48,7 +48,7 @@ final class MissingReplicaWriter {
     }
 
     Subscription watchWorkers() {
-        Subscription listener = context.runtime().getMembership().addListener(task::requestRun);
+        Subscription listener = context.membership().addListener(task::requestRun);
         task.start();
         return () -> {
             listener.close();
@@ -76,8 +76,7 @@ final class MissingReplicaWriter {
 
     private void addReplicas() {
         ClusterState state = new ClusterState(
-                context.runtime().getReleaseCatalog().getPlacementWorkers(),
-                context.runner().hasUnreachableWorkers());
+                context.catalog().getPlacementWorkers(), context.runner().hasUnreachableWorkers());
         long domainCount =
                 state.workers().stream().map(NodeInfo::failureDomain).distinct().count();
         try (ExecutorService threads = Executors.newFixedThreadPool(

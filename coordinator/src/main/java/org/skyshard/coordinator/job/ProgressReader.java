@@ -41,11 +41,11 @@ record ProgressReader(JobContext context, JobSupervisor supervisor) {
             return supervisor.createProgressReport(record.getId());
         }
         try {
-            return context.runtime().getMembership().getCoordinators().stream()
+            return context.membership().getCoordinators().stream()
                     .filter(node -> node.getProcessName().equals(record.getOwner()))
                     .findFirst()
                     .map(owner -> RpcErrors.invokeCall(() -> JobProgressServiceGrpc.newBlockingStub(
-                                    context.runtime().getChannels().getChannel(owner, Lane.INTERACTIVE))
+                                    context.channels().getChannel(owner, Lane.INTERACTIVE))
                             .withDeadlineAfter(1, TimeUnit.SECONDS)
                             .getProgress(ProgressRequest.newBuilder()
                                     .setJobId(record.getId())

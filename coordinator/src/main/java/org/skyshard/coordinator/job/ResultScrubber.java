@@ -63,7 +63,7 @@ final class ResultScrubber implements AutoCloseable {
 
     /** Starts a pass for each live worker that has none running. */
     void startPasses() {
-        for (NodeInfo worker : context.runtime().getMembership().getWorkers()) {
+        for (NodeInfo worker : context.membership().getWorkers()) {
             if (activeHolderIds.add(worker.id())) {
                 threads.execute(() -> scrubHolder(worker.id()));
             }
@@ -103,7 +103,7 @@ final class ResultScrubber implements AutoCloseable {
             Collections.shuffle(ids);
             for (String id : ids) {
                 if (Thread.currentThread().isInterrupted()
-                        || context.runtime().getMembership().findNode(holderId).isEmpty()) {
+                        || context.membership().findNode(holderId).isEmpty()) {
                     return false;
                 }
                 try {
@@ -149,10 +149,7 @@ final class ResultScrubber implements AutoCloseable {
             long startNanos = System.nanoTime();
             try {
                 boolean isIntact = context.files().getReplicatedFiles().scrubReplica(file, holderId);
-                context.runtime()
-                        .getCounters()
-                        .getCounter("scrubbed_result_bytes")
-                        .add(file.sizeBytes());
+                context.counters().getCounter("scrubbed_result_bytes").add(file.sizeBytes());
                 return isIntact;
             } finally {
                 Concurrency.sleepFor(computeMinimumDuration(file).minusNanos(System.nanoTime() - startNanos));
@@ -162,9 +159,7 @@ final class ResultScrubber implements AutoCloseable {
         private Duration computeMinimumDuration(FileInfo file) {
             double bytesPerSecond = (double) workerBytesPerSecond
                     * (followsDamage || hasNewDamage ? ACCELERATION_FACTOR : 1)
-                    / Math.max(
-                            1,
-                            context.runtime().getMembership().getCoordinators().size());
+                    / Math.max(1, context.membership().getCoordinators().size());
             return Duration.ofNanos((long) (1e9 * Math.max(MINIMUM_FILE_BYTES, file.sizeBytes()) / bytesPerSecond));
         }
     }

@@ -18,12 +18,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
@@ -56,7 +57,8 @@ final class ResultWriter implements AutoCloseable {
     /** {@code workers} were registered when the write began. */
     private record LargePart(CompletableFuture<StoredPart> file, List<NodeInfo> workers, boolean repaired) {}
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final JobFiles files;
     private final PartialFetcher fetcher;
     private final QueryKey key;
@@ -74,14 +76,13 @@ final class ResultWriter implements AutoCloseable {
     private volatile boolean closed;
 
     ResultWriter(JobContext context, QueryKey key) {
-        this.runtime = context.runtime();
+        this.membership = context.membership();
+        this.channels = context.channels();
         this.files = context.files();
         this.fetcher = context.fetcher();
         this.key = key;
         this.threads = Executors.newFixedThreadPool(
-                Math.max(
-                        CONCURRENT_PART_COUNT,
-                        runtime.getMembership().getWorkers().size() / 4),
+                Math.max(CONCURRENT_PART_COUNT, membership.getWorkers().size() / 4),
                 Thread.ofVirtual().factory());
     }
 
@@ -101,7 +102,7 @@ final class ResultWriter implements AutoCloseable {
     /** Returns the parts in order, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}. */
     JobResult.Builder writeParts(List<Partial> partials) throws InterruptedException {
         partsByPartialName.values().removeIf(part -> part.file().isCompletedExceptionally());
-        Set<NodeInfo> workers = Set.copyOf(runtime.getMembership().getWorkers());
+        Set<NodeInfo> workers = Set.copyOf(membership.getWorkers());
         partials.forEach(partial -> partsByPartialName.computeIfPresent(
                 partial.getName(), (_, part) -> needsCheck(part, workers) ? startRepair(part) : part));
         // A part that cannot be repaired is written again from its partial.
@@ -158,7 +159,7 @@ final class ResultWriter implements AutoCloseable {
     /** Keeps the intact replicas, so that a rolling restart does not cause the whole result to be written again. */
     private LargePart startRepair(LargePart part) {
         StoredPart stored = part.file().resultNow();
-        List<NodeInfo> workers = runtime.getMembership().getWorkers();
+        List<NodeInfo> workers = membership.getWorkers();
         formerHolderIds.addAll(stored.reference().holderIds());
         CompletableFuture<StoredPart> repair = CompletableFuture.supplyAsync(
                 () -> new StoredPart(
@@ -177,8 +178,7 @@ final class ResultWriter implements AutoCloseable {
 
     /** Returns null for a partial that must be packed. */
     private @Nullable CompletableFuture<StoredPart> findOrStartLargePart(Partial partial) {
-        NodeInfo holder =
-                runtime.getMembership().findNode(partial.getHolderId()).orElse(null);
+        NodeInfo holder = membership.findNode(partial.getHolderId()).orElse(null);
         return holder == null || holder.role() != NodeRole.WORKER || partial.getByteCount() < MINIMUM_UNPACKED_BYTES
                 ? null
                 : partsByPartialName
@@ -186,7 +186,7 @@ final class ResultWriter implements AutoCloseable {
                                 partial.getName(),
                                 _ -> new LargePart(
                                         startPart(name -> replicatePartial(partial, holder, name)),
-                                        runtime.getMembership().getWorkers(),
+                                        membership.getWorkers(),
                                         false))
                         .file();
     }
@@ -252,15 +252,14 @@ final class ResultWriter implements AutoCloseable {
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {
         try {
-            return RpcErrors.invokeCall(
-                    () -> ChunkServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(holder, Lane.BULK))
-                            // Allows for a disk that syncs 10 MB each second.
-                            .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
-                            .persistPartial(PersistPartialRequest.newBuilder()
-                                    .setQueryId(key.getId())
-                                    .setName(partial.getName())
-                                    .setFileName(name)
-                                    .build()));
+            return RpcErrors.invokeCall(() -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(holder, Lane.BULK))
+                    // Allows for a disk that syncs 10 MB each second.
+                    .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
+                    .persistPartial(PersistPartialRequest.newBuilder()
+                            .setQueryId(key.getId())
+                            .setName(partial.getName())
+                            .setFileName(name)
+                            .build()));
         } catch (SkyshardException e) {
             throw e.getCode().isRetryable() ? new UnreadablePartialException(partial, e) : e;
         }

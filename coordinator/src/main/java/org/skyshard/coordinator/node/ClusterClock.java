@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -17,7 +18,8 @@ import org.skyshard.exchange.protocol.LeaseRequest;
 public final class ClusterClock {
     private static final int CLOCK_COUNT = 5;
 
-    private final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    private final Membership membership;
     private final NodeHealth health;
     private final LongSupplier localClock;
     /** Calendar time minus the monotonic clock, in milliseconds. */
@@ -28,14 +30,15 @@ public final class ClusterClock {
 
     private volatile boolean confirmed;
 
-    public ClusterClock(NodeRuntime runtime, NodeHealth health) {
-        this(runtime, health, System::currentTimeMillis);
+    public ClusterClock(NodeConfiguration configuration, Membership membership, NodeHealth health) {
+        this(configuration, membership, health, System::currentTimeMillis);
     }
 
-    ClusterClock(NodeRuntime runtime, NodeHealth health, LongSupplier localClock) {
+    ClusterClock(NodeConfiguration configuration, Membership membership, NodeHealth health, LongSupplier localClock) {
         this.localClock = localClock;
         this.offsetMillis = localClock.getAsLong() - getMonotonicMillis();
-        this.runtime = runtime;
+        this.configuration = configuration;
+        this.membership = membership;
         this.health = health;
     }
 
@@ -62,13 +65,13 @@ public final class ClusterClock {
 
     /** Samples the clocks. Of two middle values it takes the earlier, which expires nothing early. */
     public void synchronize() {
-        List<NodeInfo> nodes = new ArrayList<>(runtime.getMembership().getWorkers());
+        List<NodeInfo> nodes = new ArrayList<>(membership.getWorkers());
         Collections.shuffle(nodes);
         List<Long> offsets = new ArrayList<>(List.of(localClock.getAsLong() - getMonotonicMillis()));
         Set<String> domains = new HashSet<>();
         for (NodeInfo node : nodes) {
             boolean sharesLocalClock = nodes.size() > 1
-                    && node.failureDomain().equals(runtime.getConfiguration().failureDomain())
+                    && node.failureDomain().equals(configuration.failureDomain())
                     && nodes.stream().anyMatch(other -> !other.failureDomain().equals(node.failureDomain()));
             if (offsets.size() < CLOCK_COUNT
                     && !sharesLocalClock

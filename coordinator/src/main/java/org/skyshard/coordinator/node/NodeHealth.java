@@ -9,9 +9,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -35,7 +38,9 @@ public final class NodeHealth {
 
     private record Suspicion(long incarnation, long startNanos) {}
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final String localId;
     private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
     /** For each node that is being probed, when its first unanswered probe was requested. */
@@ -45,11 +50,18 @@ public final class NodeHealth {
     private volatile long answerNanos = System.nanoTime();
     private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
 
-    public NodeHealth(NodeRuntime runtime) {
-        this.runtime = runtime;
-        this.localId = runtime.getConfiguration().id();
-        this.stalledWorkers = new StalledWorkers(runtime);
-        runtime.getCounters().registerGauge("silent_nodes", probeStartNanos::size);
+    public NodeHealth(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels) {
+        this.localNode = localNode;
+        this.membership = membership;
+        this.channels = channels;
+        this.localId = configuration.id();
+        this.stalledWorkers = new StalledWorkers(counters, membership, channels);
+        counters.registerGauge("silent_nodes", probeStartNanos::size);
     }
 
     public StalledWorkers getStalledWorkers() {
@@ -61,7 +73,7 @@ public final class NodeHealth {
     }
 
     public List<String> getReachableWorkers() {
-        return runtime.getMembership().getWorkers().stream()
+        return membership.getWorkers().stream()
                 .filter(node -> getSuspectNanos(node) < 0)
                 .map(NodeInfo::id)
                 .toList();
@@ -73,9 +85,7 @@ public final class NodeHealth {
     }
 
     private Optional<NodeInfo> findNode(String nodeId) {
-        return nodeId.equals(localId)
-                ? Optional.of(runtime.getLocalNode())
-                : runtime.getMembership().findNode(nodeId);
+        return nodeId.equals(localId) ? Optional.of(localNode) : membership.findNode(nodeId);
     }
 
     /** Returns how long the node has been suspect, or -1. */
@@ -88,7 +98,7 @@ public final class NodeHealth {
 
     public void reportFailure(String nodeId) {
         if (!nodeId.equals(localId)) {
-            runtime.getMembership().findNode(nodeId).ifPresent(this::suspectNode);
+            membership.findNode(nodeId).ifPresent(this::suspectNode);
             startProbing(nodeId, PROBE_INTERVAL);
         }
     }
@@ -132,10 +142,9 @@ public final class NodeHealth {
 
     /** Sends a lease request, which may be empty, and waits briefly for the answer. */
     public LeaseResponse callNode(NodeInfo node, LeaseRequest request) {
-        return RpcErrors.invokeCall(
-                () -> TaskServiceGrpc.newBlockingStub(runtime.getChannels().getChannel(node, Lane.INTERACTIVE))
-                        .withDeadlineAfter(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                        .updateLeases(request));
+        return RpcErrors.invokeCall(() -> TaskServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
+                .withDeadlineAfter(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .updateLeases(request));
     }
 
     private void suspectNode(NodeInfo node) {
@@ -161,7 +170,7 @@ public final class NodeHealth {
 
     /** Returns true if the node answered or is no longer registered. */
     private boolean probeNode(String nodeId) {
-        Optional<NodeInfo> node = runtime.getMembership().findNode(nodeId);
+        Optional<NodeInfo> node = membership.findNode(nodeId);
         try {
             if (node.isPresent()) {
                 callNode(node.get(), LeaseRequest.getDefaultInstance());

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
@@ -25,19 +27,20 @@ public final class StalledWorkers {
 
     private record Stall(long incarnation, long reportNanos) {}
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final Map<String, Stall> stalls = new ConcurrentHashMap<>();
     private final Set<String> trialWorkerIds = ConcurrentHashMap.newKeySet();
 
-    StalledWorkers(NodeRuntime runtime) {
-        this.runtime = runtime;
-        runtime.getCounters()
-                .registerGauge("stalled_workers", () -> listWorkerIds().size());
+    StalledWorkers(Counters counters, Membership membership, RpcChannels channels) {
+        this.membership = membership;
+        this.channels = channels;
+        counters.registerGauge("stalled_workers", () -> listWorkerIds().size());
     }
 
     public void reportStall(String workerId) {
         if (getStallNanos(workerId) < 0) {
-            runtime.getMembership().findNode(workerId).ifPresent(worker -> {
+            membership.findNode(workerId).ifPresent(worker -> {
                 stalls.put(workerId, new Stall(worker.incarnation(), System.nanoTime()));
                 LOG.warn("the scans of worker {} make no progress; other replicas take its chunks", workerId);
             });
@@ -48,7 +51,7 @@ public final class StalledWorkers {
     public long getStallNanos(String workerId) {
         Stall stall = stalls.get(workerId);
         return stall != null
-                        && runtime.getMembership()
+                        && membership
                                 .findNode(workerId)
                                 .filter(worker -> worker.incarnation() == stall.incarnation())
                                 .isPresent()
@@ -64,9 +67,9 @@ public final class StalledWorkers {
 
     /** Starts a trial task unless the worker has one. Does not block. */
     public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {
-        NodeInfo worker = runtime.getMembership().findNode(workerId).orElse(null);
+        NodeInfo worker = membership.findNode(workerId).orElse(null);
         if (worker != null && trialWorkerIds.add(workerId)) {
-            TaskServiceGrpc.newStub(runtime.getChannels().getChannel(worker, Lane.BULK))
+            TaskServiceGrpc.newStub(channels.getChannel(worker, Lane.BULK))
                     .withDeadlineAfter(timeout)
                     .executeTask(request.get(), new TrialObserver(workerId));
         }

@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPhase;
@@ -28,11 +29,13 @@ public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistry
         implements RunningQueryService {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final QueryRegistry registry;
 
-    public ClusterQueries(NodeRuntime runtime, QueryRegistry registry) {
-        this.runtime = runtime;
+    public ClusterQueries(Membership membership, RpcChannels channels, QueryRegistry registry) {
+        this.membership = membership;
+        this.channels = channels;
         this.registry = registry;
     }
 
@@ -81,10 +84,9 @@ public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistry
     /** Returns each coordinator's ID and its response, which is empty if the call failed. */
     private <T> List<Map.Entry<String, Optional<T>>> callCoordinators(
             Function<QueryRegistryServiceGrpc.QueryRegistryServiceBlockingStub, T> call) {
-        return Concurrency.mapInParallel(runtime.getMembership().getCoordinators(), node -> {
+        return Concurrency.mapInParallel(membership.getCoordinators(), node -> {
             try {
-                var stub = QueryRegistryServiceGrpc.newBlockingStub(
-                                runtime.getChannels().getChannel(node, Lane.INTERACTIVE))
+                var stub = QueryRegistryServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
                         .withDeadlineAfter(CALL_TIMEOUT);
                 return Map.entry(node.id(), Optional.of(RpcErrors.invokeCall(() -> call.apply(stub))));
             } catch (SkyshardException _) {

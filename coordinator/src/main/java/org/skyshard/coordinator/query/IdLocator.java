@@ -18,10 +18,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -46,7 +47,7 @@ final class IdLocator {
             @Nullable ChunkRowsList rows,
             @Nullable SkyshardException failure) {}
 
-    private final NodeRuntime runtime;
+    private final RpcChannels channels;
     private final NodeHealth health;
     private final SchedulerSettings settings;
 
@@ -55,13 +56,18 @@ final class IdLocator {
     private final LocationCache cache;
 
     /** A locator in the BULK lane serves long key lists: it hedges late, and caches nothing. */
-    IdLocator(NodeRuntime runtime, NodeHealth health, SchedulerSettings settings, Lane lane) {
+    IdLocator(
+            NodeConfiguration configuration,
+            RpcChannels channels,
+            NodeHealth health,
+            SchedulerSettings settings,
+            Lane lane) {
         this.lane = lane;
-        this.runtime = runtime;
+        this.channels = channels;
         this.health = health;
         this.settings = settings;
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.cache = new LocationCache(runtime.getConfiguration().memoryBytes() / 50);
+        this.cache = new LocationCache(configuration.memoryBytes() / 50);
     }
 
     /** Returns the rows of the keys by chunk, with the key of each row. */
@@ -225,7 +231,7 @@ final class IdLocator {
             long sendNanos = System.nanoTime();
             health.recordRequest();
             Futures.addCallback(
-                    ChunkServiceGrpc.newFutureStub(runtime.getChannels().getChannel(worker, lane))
+                    ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, lane))
                             .withExecutor(MoreExecutors.directExecutor())
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                             .locateIds(request),

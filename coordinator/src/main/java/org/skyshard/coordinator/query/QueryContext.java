@@ -4,7 +4,7 @@ import com.google.common.base.Strings;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
@@ -22,7 +22,8 @@ import org.skyshard.planner.api.PlanningContext;
 
 /** Resolves the names of one query, and pins what they denote in {@code sources}. Non-empty {@code earlierVersions} take precedence. */
 record QueryContext(
-        NodeRuntime runtime,
+        Membership membership,
+        ReleaseCatalog catalog,
         TapSchemaCache tapSchema,
         UserTables userTables,
         QueryRequest request,
@@ -46,7 +47,7 @@ record QueryContext(
     }
 
     private List<String> listVisibleNames(boolean external) {
-        return runtime.getReleaseCatalog().listReleases().stream()
+        return catalog.listReleases().stream()
                 .filter(release -> release.external() == external)
                 .filter(release -> release.state() == ReleaseState.PUBLISHED
                         || (release.state() == ReleaseState.STAGED && request.role() == UserRole.OPERATOR))
@@ -80,7 +81,6 @@ record QueryContext(
     }
 
     private PinnedRelease openPin(@Nullable String name, String earlierHash) {
-        ReleaseCatalog catalog = runtime.getReleaseCatalog();
         if (!earlierHash.isEmpty()) {
             return catalog.pinReleaseByHash(earlierHash);
         }
@@ -118,14 +118,14 @@ record QueryContext(
         return Math.max(
                 1,
                 sources.release == null
-                        ? runtime.getMembership().getWorkers().size()
+                        ? membership.getWorkers().size()
                         : sources.release.getPlacement().getWorkerIds().size());
     }
 
     @Override
     public int getCoreCount() {
         return getWorkerCount()
-                * runtime.getMembership().getWorkers().stream()
+                * membership.getWorkers().stream()
                         .mapToInt(NodeInfo::coreCount)
                         .max()
                         .orElse(1);
@@ -133,7 +133,7 @@ record QueryContext(
 
     @Override
     public long getWorkerMemoryBytes() {
-        return runtime.getMembership().getWorkers().stream()
+        return membership.getWorkers().stream()
                 .mapToLong(NodeInfo::memoryBytes)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -4,8 +4,10 @@ import com.google.common.math.LongMath;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.coordinator.api.PinnedVersions;
@@ -18,16 +20,18 @@ import org.skyshard.planner.api.PlannerOptions;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
 public final class QueryPreparer {
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final ReleaseCatalog catalog;
     private final Planner planner;
     private final TapSchemaCache tapSchema;
     private volatile @Nullable UserTables userTables;
 
-    public QueryPreparer(NodeRuntime runtime) {
-        this.runtime = runtime;
-        tapSchema = new TapSchemaCache(runtime.getReleaseCatalog());
-        planner = new Planner(PlannerOptions.scaleTo(
-                runtime.getConfiguration().settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
+    public QueryPreparer(NodeConfiguration configuration, Membership membership, ReleaseCatalog catalog) {
+        this.membership = membership;
+        this.catalog = catalog;
+        tapSchema = new TapSchemaCache(catalog);
+        planner = new Planner(
+                PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
     }
 
     /** Call this before the first query. The tables are results of jobs, which in turn need this preparer. */
@@ -45,7 +49,7 @@ public final class QueryPreparer {
 
     public PreparedQuery prepareQuery(QueryRequest request, String queryId, PinnedVersions earlierVersions) {
         QueryContext context = new QueryContext(
-                runtime, tapSchema, getUserTables(), request, queryId, earlierVersions, new QuerySources());
+                membership, catalog, tapSchema, getUserTables(), request, queryId, earlierVersions, new QuerySources());
         try {
             PlannedQuery planned = planner.plan(request.sql(), context);
             if (planned.tableChange() != null) {
@@ -94,7 +98,7 @@ public final class QueryPreparer {
     }
 
     private String getCurrentName() {
-        return runtime.getReleaseCatalog().listReleases().stream()
+        return catalog.listReleases().stream()
                 .filter(ReleaseStatus::current)
                 .map(ReleaseStatus::name)
                 .findFirst()

@@ -7,8 +7,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.QueryTrace;
@@ -38,7 +41,10 @@ public final class QueryRunner {
     private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
     private static final int CONCURRENT_INDEX_REQUEST_COUNT = 16;
 
-    private final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    private final Counters counters;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final NodeHealth health;
     private final TaskExecutor localExecutor;
     private final AttachedTables attachedTables;
@@ -60,30 +66,35 @@ public final class QueryRunner {
     private final LongAdder scanCount;
 
     public QueryRunner(
-            NodeRuntime runtime,
+            NodeConfiguration configuration,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
             NodeHealth health,
             TaskExecutor localExecutor,
             AttachedTables attachedTables,
             PartialLeases leases,
             AdmissionQueue admission) {
-        this.runtime = runtime;
+        this.configuration = configuration;
+        this.counters = counters;
+        this.membership = membership;
+        this.channels = channels;
         this.health = health;
         this.localExecutor = localExecutor;
         this.attachedTables = attachedTables;
         this.leases = leases;
         this.admission = admission;
-        this.registry = new QueryRegistry(runtime.getConfiguration().settings());
-        this.inlineBudget = new InlineBudget(runtime.getConfiguration().memoryBytes() / 8);
-        runtime.getCounters().registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
-        this.scanStepPermits =
-                new Semaphore(Math.max(2, runtime.getConfiguration().coreCount() / 3), true);
-        this.settings =
-                SchedulerSettings.readSettings(runtime.getConfiguration().settings());
-        this.chunkSelector = new ChunkSelector(new IdLocator(runtime, health, settings, Lane.INTERACTIVE));
+        this.registry = new QueryRegistry(configuration.settings());
+        this.inlineBudget = new InlineBudget(configuration.memoryBytes() / 8);
+        counters.registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
+        this.scanStepPermits = new Semaphore(Math.max(2, configuration.coreCount() / 3), true);
+        this.settings = SchedulerSettings.readSettings(configuration.settings());
+        this.chunkSelector =
+                new ChunkSelector(new IdLocator(configuration, channels, health, settings, Lane.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.bulkLocator = new IdLocator(runtime, health, settings, Lane.BULK);
-        this.interactiveCount = runtime.getCounters().getCounter("interactive_queries");
-        this.scanCount = runtime.getCounters().getCounter("scan_queries");
+        this.bulkLocator = new IdLocator(configuration, channels, health, settings, Lane.BULK);
+        this.interactiveCount = counters.getCounter("interactive_queries");
+        this.scanCount = counters.getCounter("scan_queries");
     }
 
     public QueryRegistry getRegistry() {
@@ -151,8 +162,7 @@ public final class QueryRunner {
 
     /** Returns true if this coordinator cannot reach some registered worker. */
     public boolean hasUnreachableWorkers() {
-        return health.getReachableWorkers().size()
-                < runtime.getMembership().getWorkers().size();
+        return health.getReachableWorkers().size() < membership.getWorkers().size();
     }
 
     /** The successive executions of one query, each of which continues from the last one's ledgers. */
@@ -190,7 +200,7 @@ public final class QueryRunner {
             try {
                 return driveExecution(true);
             } catch (DemotionException e) {
-                runtime.getCounters().getCounter("demoted_queries").increment();
+                counters.getCounter("demoted_queries").increment();
                 return executeScan();
             }
         }
@@ -223,9 +233,9 @@ public final class QueryRunner {
                         throw e;
                     }
                 }
-                runtime.getCounters().getCounter("requeued_scans").increment();
+                counters.getCounter("requeued_scans").increment();
                 if (action == ExhaustedScans.Action.SUSPEND) {
-                    runtime.getCounters().getCounter("suspended_scans").increment();
+                    counters.getCounter("suspended_scans").increment();
                     snapshot = ExecutionSnapshot.getDefaultInstance();
                     observer.handleSuspended(snapshot);
                     leases.release(key);
@@ -241,10 +251,18 @@ public final class QueryRunner {
             registration.setQueued(false);
 
             HedgeDelay hedgeDelay = hedgeDelays.selectDelay(QueryClassifier.estimateTaskCost(
-                    stageChunks, runtime.getMembership().getWorkers().size()));
+                    stageChunks, membership.getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
             RpcEnvironment environment = new RpcEnvironment(
-                    runtime, health, localExecutor, workerLoads, inlineBudget, hedgeDelay, query.user());
+                    configuration,
+                    membership,
+                    channels,
+                    health,
+                    localExecutor,
+                    workerLoads,
+                    inlineBudget,
+                    hedgeDelay,
+                    query.user());
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),

@@ -13,9 +13,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.schedule.InlineBudget;
@@ -38,7 +40,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
         }
     }
 
-    private final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final NodeHealth health;
     private final TaskExecutor localExecutor;
     private final WorkerLoads workerLoads;
@@ -49,7 +53,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
     RpcEnvironment(
-            NodeRuntime runtime,
+            NodeConfiguration configuration,
+            Membership membership,
+            RpcChannels channels,
             NodeHealth health,
             TaskExecutor localExecutor,
             WorkerLoads workerLoads,
@@ -60,7 +66,9 @@ final class RpcEnvironment implements SchedulerEnvironment {
         this.inlineBudget = inlineBudget;
         this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
-        this.runtime = runtime;
+        this.configuration = configuration;
+        this.membership = membership;
+        this.channels = channels;
         this.health = health;
         this.localExecutor = localExecutor;
     }
@@ -83,7 +91,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
 
     @Override
     public String getLocalNodeId() {
-        return runtime.getConfiguration().id();
+        return configuration.id();
     }
 
     @Override
@@ -150,7 +158,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
             return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
         }
         TaskCall call = new TaskCall(task, request.getInteractive());
-        Optional<NodeInfo> node = runtime.getMembership().findNode(task.getNodeId());
+        Optional<NodeInfo> node = membership.findNode(task.getNodeId());
         if (node.isEmpty()) {
             call.onCompleted();
             return call::cancel;
@@ -159,8 +167,8 @@ final class RpcEnvironment implements SchedulerEnvironment {
             health.recordRequest();
         }
         // The callbacks only enqueue, so they run on the network thread.
-        TaskServiceGrpc.newStub(runtime.getChannels()
-                        .getChannel(node.get(), request.getInteractive() ? Lane.INTERACTIVE : Lane.BULK))
+        TaskServiceGrpc.newStub(
+                        channels.getChannel(node.get(), request.getInteractive() ? Lane.INTERACTIVE : Lane.BULK))
                 .withExecutor(MoreExecutors.directExecutor())
                 .executeTask(request, call);
         return call::cancel;
@@ -181,7 +189,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
         Optional<NodeInfo> node = health.findReachableNode(workerId);
         try {
             return node.isPresent()
-                    && ChunkServiceGrpc.newBlockingV2Stub(runtime.getChannels().getChannel(node.get(), Lane.BULK))
+                    && ChunkServiceGrpc.newBlockingV2Stub(channels.getChannel(node.get(), Lane.BULK))
                                     .withDeadlineAfter(1, TimeUnit.SECONDS)
                                     .yieldChunks(request)
                                     .getChunkCount()
@@ -204,15 +212,12 @@ final class RpcEnvironment implements SchedulerEnvironment {
 
     @Override
     public boolean hasQuorum() {
-        return runtime.getMembership().isConnected();
+        return membership.isConnected();
     }
 
     @Override
     public String getFailureDomain(String nodeId) {
-        return runtime.getMembership()
-                .findNode(nodeId)
-                .map(NodeInfo::failureDomain)
-                .orElse(nodeId);
+        return membership.findNode(nodeId).map(NodeInfo::failureDomain).orElse(nodeId);
     }
 
     private final class TaskCall implements ClientResponseObserver<TaskRequest, TaskEvent> {

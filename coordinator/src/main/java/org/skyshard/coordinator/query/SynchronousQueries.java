@@ -7,9 +7,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.rpc.CounterService;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.RowRangeSource;
@@ -38,7 +42,9 @@ public final class SynchronousQueries implements QueryService {
         }
     }
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final Membership membership;
+    private final RpcChannels channels;
     private final QueryPreparer preparer;
     private final QueryRunner runner;
     private final PartialLeases leases;
@@ -46,18 +52,23 @@ public final class SynchronousQueries implements QueryService {
     private final QueryGate gate;
 
     public SynchronousQueries(
-            NodeRuntime runtime,
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
             QueryPreparer preparer,
             QueryRunner runner,
             PartialLeases leases,
             PartialFetcher fetcher) {
-        this.runtime = runtime;
+        this.localNode = localNode;
+        this.membership = membership;
+        this.channels = channels;
         this.preparer = preparer;
         this.runner = runner;
         this.leases = leases;
         this.fetcher = fetcher;
-        this.gate = new QueryGate(
-                runtime.getConfiguration().coreCount(), runtime.getCounters().getCounter("refused_queries"));
+        this.gate = new QueryGate(configuration.coreCount(), counters.getCounter("refused_queries"));
     }
 
     @Override
@@ -84,8 +95,7 @@ public final class SynchronousQueries implements QueryService {
     private QueryResult executeOnce(QueryRequest request) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         QueryKey key = QueryKey.newBuilder()
-                .setId(Long.toHexString(runtime.getLocalNode().incarnation()) + "-"
-                        + Long.toHexString(random.nextLong()))
+                .setId(Long.toHexString(localNode.incarnation()) + "-" + Long.toHexString(random.nextLong()))
                 .build();
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE)) {
             request.trace().endPhase(QueryTrace.Phase.PLANNING);
@@ -147,14 +157,14 @@ public final class SynchronousQueries implements QueryService {
 
     @Override
     public Map<String, Map<String, Long>> getNodeCounters() {
-        List<NodeInfo> nodes = new ArrayList<>(runtime.getMembership().getCoordinators());
-        nodes.addAll(runtime.getMembership().getWorkers());
+        List<NodeInfo> nodes = new ArrayList<>(membership.getCoordinators());
+        nodes.addAll(membership.getWorkers());
         Map<String, Map<String, Long>> counters = new ConcurrentSkipListMap<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (NodeInfo node : nodes) {
                 threads.execute(() -> {
                     try {
-                        counters.put(node.id(), runtime.fetchCounters(node));
+                        counters.put(node.id(), CounterService.fetchCounters(channels, node));
                     } catch (SkyshardException e) {
                         LOG.debug("no counters from {}: {}", node.id(), e.getMessage());
                     }

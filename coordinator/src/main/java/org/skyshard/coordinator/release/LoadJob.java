@@ -16,14 +16,17 @@ import java.util.UUID;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -53,7 +56,10 @@ final class LoadJob {
     private static final long MAXIMUM_SEGMENT_BYTES = 64 << 20;
     private static final int SEGMENTS_PER_CORE_MEMORY = 12;
 
-    private final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    private final Membership membership;
+    private final RpcChannels channels;
+    private final ReplicatedFiles replicatedFiles;
     private final ReleaseCatalog catalog;
     private final LoadSource source;
     private final String name;
@@ -66,10 +72,19 @@ final class LoadJob {
     private volatile boolean isSuperseded;
     private volatile String reservedDirectory = "";
 
-    LoadJob(NodeRuntime runtime, LoadSource source) {
-        this.runtime = runtime;
+    LoadJob(
+            NodeConfiguration configuration,
+            Membership membership,
+            RpcChannels channels,
+            ReplicatedFiles replicatedFiles,
+            ReleaseCatalog catalog,
+            LoadSource source) {
+        this.configuration = configuration;
+        this.membership = membership;
+        this.channels = channels;
+        this.replicatedFiles = replicatedFiles;
         this.source = source;
-        catalog = runtime.getReleaseCatalog();
+        this.catalog = catalog;
         name = source.getRelease();
         Hasher hasher = Hashing.sha256()
                 .newHasher()
@@ -143,7 +158,7 @@ final class LoadJob {
             return;
         }
         // Deleting terabytes takes minutes, for which the operator need not wait.
-        runtime.getReplicatedFiles().deleteByPrefix(UnitStore.getUnitsPrefix(name));
+        replicatedFiles.deleteByPrefix(UnitStore.getUnitsPrefix(name));
     }
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
@@ -151,8 +166,8 @@ final class LoadJob {
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
             PhaseRunner runner = new PhaseRunner(
-                    worker -> Peers.createStub(runtime, worker),
-                    runtime.getMembership()::getWorkers,
+                    worker -> Peers.createStub(channels, worker),
+                    membership::getWorkers,
                     directory,
                     progress,
                     this::checkStillLoading,
@@ -242,7 +257,7 @@ final class LoadJob {
                                 .build())
                         .toList())
                 .setCoreCount(workers.stream().mapToInt(NodeInfo::coreCount).sum())
-                .setSegmentBytes(runtime.getConfiguration()
+                .setSegmentBytes(configuration
                         .settings()
                         .findValue(NodeSettings.LOAD_SEGMENT_BYTES)
                         .orElse(Math.clamp(
@@ -276,7 +291,7 @@ final class LoadJob {
             if (catalog.findLoad(name)
                     .filter(load -> load.directory().equals(record.directory()))
                     .isPresent()) {
-                retainUnits(runtime, name, true);
+                retainUnits(membership, channels, name, true);
                 catalog.dropRelease(name, DROP_TIMEOUT);
             }
         } catch (SkyshardException e) {
@@ -288,14 +303,14 @@ final class LoadJob {
      * Sets whether the workers keep the units of a dropped release, and returns whether any did so before. A worker that
      * does not answer costs only repeated work, or disk space until its units expire.
      */
-    static boolean retainUnits(NodeRuntime runtime, String release, boolean isRetained) {
+    static boolean retainUnits(Membership membership, RpcChannels channels, String release, boolean isRetained) {
         Retention request = Retention.newBuilder()
                 .setRelease(release)
                 .setRetained(isRetained)
                 .build();
-        return Concurrency.mapInParallel(runtime.getMembership().getWorkers(), worker -> {
+        return Concurrency.mapInParallel(membership.getWorkers(), worker -> {
                     try {
-                        return Peers.createStub(runtime, worker)
+                        return Peers.createStub(channels, worker)
                                 .withDeadlineAfter(DROP_TIMEOUT)
                                 .retainUnits(request)
                                 .getRetained();

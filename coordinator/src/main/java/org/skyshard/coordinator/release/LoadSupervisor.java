@@ -7,10 +7,16 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.StoredLoad;
@@ -30,7 +36,12 @@ final class LoadSupervisor implements AutoCloseable {
     private static final Duration STARTUP_GRACE = Duration.ofSeconds(45);
 
     private final long startNanos = System.nanoTime();
-    private final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    private final Counters counters;
+    private final Membership membership;
+    private final RpcChannels channels;
+    private final ReplicatedFiles replicatedFiles;
+    private final ReleaseCatalog catalog;
     private final String owner;
     private final StoredLoads store;
     private final ExecutorService executor = Executors.newCachedThreadPool(
@@ -44,10 +55,23 @@ final class LoadSupervisor implements AutoCloseable {
     /** The releases whose load was resumed here without a command, so that no client waits for it. */
     private final Set<String> unattendedNames = ConcurrentHashMap.newKeySet();
 
-    LoadSupervisor(NodeRuntime runtime) {
-        this.runtime = runtime;
-        owner = runtime.getLocalNode().getProcessName();
-        store = new StoredLoads(runtime.getMetadataStore());
+    LoadSupervisor(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            MetadataStore metadataStore,
+            ReplicatedFiles replicatedFiles,
+            ReleaseCatalog catalog) {
+        this.configuration = configuration;
+        this.counters = counters;
+        this.membership = membership;
+        this.channels = channels;
+        this.replicatedFiles = replicatedFiles;
+        this.catalog = catalog;
+        owner = localNode.getProcessName();
+        store = new StoredLoads(metadataStore);
         reconciliation.start();
     }
 
@@ -55,7 +79,7 @@ final class LoadSupervisor implements AutoCloseable {
     LoadStatus startLoad(StoredLoad request) {
         LoadSource source = StoredLoads.createSource(request);
         String name = source.getRelease();
-        LoadJob job = new LoadJob(runtime, source);
+        LoadJob job = new LoadJob(configuration, membership, channels, replicatedFiles, catalog, source);
         synchronized (this) {
             LoadRecord record = job.reserveName();
             if (record != null) {
@@ -97,10 +121,10 @@ final class LoadSupervisor implements AutoCloseable {
     }
 
     private synchronized void reconcileLoads() {
-        List<String> liveOwners = runtime.getMembership().getCoordinators().stream()
+        List<String> liveOwners = membership.getCoordinators().stream()
                 .map(NodeInfo::getProcessName)
                 .toList();
-        if (!liveOwners.contains(owner) || !runtime.getMembership().isConnected()) {
+        if (!liveOwners.contains(owner) || !membership.isConnected()) {
             return;
         }
         for (StoredLoads.Entry entry : store.listEntries()) {
@@ -121,8 +145,7 @@ final class LoadSupervisor implements AutoCloseable {
 
     private void takeOverLoad(StoredLoads.Entry entry, boolean running) {
         StoredLoad load = entry.load();
-        LoadRecord record = runtime.getReleaseCatalog()
-                .findLoad(load.getRelease())
+        LoadRecord record = catalog.findLoad(load.getRelease())
                 .filter(found -> found.directory().equals(load.getDirectory()))
                 .orElse(null);
         if (record == null) {
@@ -143,8 +166,7 @@ final class LoadSupervisor implements AutoCloseable {
     private boolean areWorkersStarting(LoadRecord record) {
         return System.nanoTime() - startNanos < STARTUP_GRACE.toNanos()
                 && LoadJob.parseSettings(record).getWorkersList().stream()
-                        .anyMatch(worker ->
-                                runtime.getMembership().findNode(worker.getId()).isEmpty());
+                        .anyMatch(worker -> membership.findNode(worker.getId()).isEmpty());
     }
 
     private void resumeLoad(StoredLoad load, LoadRecord record) {
@@ -152,10 +174,11 @@ final class LoadSupervisor implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
         }
-        LoadJob job = new LoadJob(runtime, StoredLoads.createSource(load));
+        LoadJob job = new LoadJob(
+                configuration, membership, channels, replicatedFiles, catalog, StoredLoads.createSource(load));
         job.adoptReservation(record);
         LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
-        runtime.getCounters().getCounter("resumed_loads").increment();
+        counters.getCounter("resumed_loads").increment();
         replaceJob(load.getRelease(), job);
         unattendedNames.add(load.getRelease());
         executor.execute(() -> job.runLoad(record));

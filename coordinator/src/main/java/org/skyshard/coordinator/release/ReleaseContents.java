@@ -12,9 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.release.PinnedRelease;
@@ -57,12 +58,14 @@ public final class ReleaseContents implements AutoCloseable {
     /** {@code manifest} is YAML that loads the files from {@code TABLE/*.parquet}. */
     public record Export(String manifest, List<ExportFile> files) {}
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final ReplicatedFiles replicatedFiles;
     private final PinnedRelease pin;
     private final ReleaseManifest manifest;
 
-    ReleaseContents(NodeRuntime runtime, PinnedRelease pin) {
-        this.runtime = runtime;
+    ReleaseContents(Membership membership, ReplicatedFiles replicatedFiles, PinnedRelease pin) {
+        this.membership = membership;
+        this.replicatedFiles = replicatedFiles;
         this.pin = pin;
         manifest = pin.getManifest();
     }
@@ -88,7 +91,7 @@ public final class ReleaseContents implements AutoCloseable {
     public List<Chunk> listChunks() {
         Placement placement = pin.getPlacement();
         Set<String> liveWorkers =
-                runtime.getMembership().getWorkers().stream().map(NodeInfo::id).collect(Collectors.toSet());
+                membership.getWorkers().stream().map(NodeInfo::id).collect(Collectors.toSet());
         List<Chunk> chunks = new ArrayList<>();
         for (int id = 0; id < manifest.getChunkCount(); id++) {
             ChunkEntry chunk = manifest.getChunk(id);
@@ -158,8 +161,8 @@ public final class ReleaseContents implements AutoCloseable {
         List<String> holders = table.kind() == TableKind.REPLICATED
                 ? pin.getPlacement().getWorkerIds()
                 : pin.getPlacement().getReplicas(chunk);
-        return runtime.getReplicatedFiles()
-                .openFile(new FileReference(new FileInfo(file.name(), file.size(), file.checksum()), holders));
+        return replicatedFiles.openFile(
+                new FileReference(new FileInfo(file.name(), file.size(), file.checksum()), holders));
     }
 
     @Override

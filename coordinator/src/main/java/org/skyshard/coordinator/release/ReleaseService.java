@@ -5,9 +5,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.StoredLoad;
@@ -17,12 +24,27 @@ import org.skyshard.ingest.manifest.LoadManifest;
 public final class ReleaseService implements AutoCloseable {
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final RpcChannels channels;
+    private final ReplicatedFiles replicatedFiles;
+    private final ReleaseCatalog catalog;
     private final LoadSupervisor loads;
 
-    public ReleaseService(NodeRuntime runtime) {
-        this.runtime = runtime;
-        loads = new LoadSupervisor(runtime);
+    public ReleaseService(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            MetadataStore metadataStore,
+            ReplicatedFiles replicatedFiles,
+            ReleaseCatalog catalog) {
+        this.membership = membership;
+        this.channels = channels;
+        this.replicatedFiles = replicatedFiles;
+        this.catalog = catalog;
+        loads = new LoadSupervisor(
+                configuration, localNode, counters, membership, channels, metadataStore, replicatedFiles, catalog);
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
@@ -54,26 +76,26 @@ public final class ReleaseService implements AutoCloseable {
     }
 
     public List<ReleaseStatus> listReleases() {
-        return runtime.getReleaseCatalog().listReleases();
+        return catalog.listReleases();
     }
 
     public void publishRelease(String name) {
-        runtime.getReleaseCatalog().publishRelease(name);
+        catalog.publishRelease(name);
     }
 
     /** Checksums every replica and repairs the bad ones; returns one line for each problem. */
     public List<String> verifyRelease(String name) {
-        return runtime.getReleaseCatalog().verifyRelease(name);
+        return catalog.verifyRelease(name);
     }
 
     /** Also cancels a load, or deletes what a failed one has left. Returns false if queries still use the release, which is then deleted after them. */
     public boolean dropRelease(String name) {
         try {
-            return runtime.getReleaseCatalog().dropRelease(name, DROP_TIMEOUT);
+            return catalog.dropRelease(name, DROP_TIMEOUT);
         } catch (SkyshardException e) {
             if (e.getCode() == ErrorCode.NOT_FOUND
                     && LoadManifest.findNameProblem(name) == null
-                    && LoadJob.retainUnits(runtime, name, false)) {
+                    && LoadJob.retainUnits(membership, channels, name, false)) {
                 return true;
             }
             throw e;
@@ -89,7 +111,7 @@ public final class ReleaseService implements AutoCloseable {
         if (status.state() == ReleaseState.LOADING) {
             throw new SkyshardException(ErrorCode.CONFLICT, "release " + name + " is not completely loaded");
         }
-        return new ReleaseContents(runtime, runtime.getReleaseCatalog().pinReleaseByHash(status.manifestHash()));
+        return new ReleaseContents(membership, replicatedFiles, catalog.pinReleaseByHash(status.manifestHash()));
     }
 
     /** Interrupts the running loads, which stay resumable. */

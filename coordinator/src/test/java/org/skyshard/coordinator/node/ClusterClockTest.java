@@ -40,7 +40,7 @@ class ClusterClockTest {
         ClusterRuntime node = new ClusterRuntime(NodeConfiguration.createLocal(
                 id, role, directory.resolve(id), metadataAddress, new Settings(Map.of())));
         nodes.add(node);
-        node.addService(new TaskServiceGrpc.TaskServiceImplBase() {
+        node.getServer().addService(new TaskServiceGrpc.TaskServiceImplBase() {
             @Override
             public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
                 RpcErrors.sendResponse(
@@ -57,8 +57,17 @@ class ClusterClockTest {
     }
 
     private ClusterClock createClock(long errorMillis) {
+        ClusterRuntime runtime = nodes.getFirst();
         return new ClusterClock(
-                nodes.getFirst(), new NodeHealth(nodes.getFirst()), () -> System.currentTimeMillis() + errorMillis);
+                runtime.getConfiguration(),
+                runtime.getMembership(),
+                new NodeHealth(
+                        runtime.getConfiguration(),
+                        runtime.getLocalNode(),
+                        runtime.getCounters(),
+                        runtime.getMembership(),
+                        runtime.getChannels()),
+                () -> System.currentTimeMillis() + errorMillis);
     }
 
     private static void assertExpiresNothingEarly(ClusterClock clock) {

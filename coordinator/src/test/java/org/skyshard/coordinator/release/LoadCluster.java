@@ -59,7 +59,7 @@ final class LoadCluster implements AutoCloseable {
 
         coordinator = createRuntime("coordinator", NodeRole.COORDINATOR);
         coordinator.registerNode();
-        releases = new ReleaseService(coordinator);
+        releases = createReleaseService();
         WORKER_IDS.forEach(this::startWorker);
     }
 
@@ -75,13 +75,19 @@ final class LoadCluster implements AutoCloseable {
     /** Abandons the running loads and all that the service remembers. */
     void restartReleaseService() {
         releases.close();
-        releases = new ReleaseService(coordinator);
+        releases = createReleaseService();
     }
 
     void startWorker(String id) {
         ClusterRuntime runtime = createRuntime(id, NodeRole.WORKER);
-        IngestService service = new IngestService(runtime);
-        runtime.addService(() -> ServerInterceptors.intercept(service, new UnitInterceptor(id)));
+        IngestService service = new IngestService(
+                runtime.getConfiguration(),
+                runtime.getLocalNode(),
+                runtime.getCounters(),
+                runtime.getChannels(),
+                runtime.getFileStore(),
+                runtime.getRemoteFiles());
+        runtime.getServer().addService(() -> ServerInterceptors.intercept(service, new UnitInterceptor(id)));
         runtime.registerNode();
         workers.put(id, new Worker(runtime, service));
         await().until(() -> coordinator.getMembership().getWorkers().contains(runtime.getLocalNode()));
@@ -149,6 +155,18 @@ final class LoadCluster implements AutoCloseable {
         List.copyOf(workers.keySet()).forEach(this::stopWorker);
         coordinator.close();
         member.close();
+    }
+
+    private ReleaseService createReleaseService() {
+        return new ReleaseService(
+                coordinator.getConfiguration(),
+                coordinator.getLocalNode(),
+                coordinator.getCounters(),
+                coordinator.getMembership(),
+                coordinator.getChannels(),
+                coordinator.getMetadataStore(),
+                coordinator.getReplicatedFiles(),
+                coordinator.getReleaseCatalog());
     }
 
     private ClusterRuntime createRuntime(String id, NodeRole role) {

@@ -17,7 +17,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
@@ -34,18 +38,28 @@ import org.skyshard.executor.output.RoutedRowSource;
 
 /** Fetches one partition of partial results from wherever they are: inline, on this node or on others. */
 public final class PartialFetcher {
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final RpcChannels channels;
+    private final ReplicatedFiles replicatedFiles;
     private final QueryScopes scopes;
     private final int directHolderLimit;
     private final LongAdder relayedTransferCount;
     private final LongAdder routedRowCount;
 
-    public PartialFetcher(NodeRuntime runtime, QueryScopes scopes) {
-        this.runtime = runtime;
+    public PartialFetcher(
+            NodeConfiguration configuration,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            ReplicatedFiles replicatedFiles,
+            QueryScopes scopes) {
+        this.membership = membership;
+        this.channels = channels;
+        this.replicatedFiles = replicatedFiles;
         this.scopes = scopes;
-        this.directHolderLimit = runtime.getConfiguration().settings().getValue(NodeSettings.QUERY_DIRECT_PRODUCERS);
-        this.relayedTransferCount = runtime.getCounters().getCounter("relayed_transfers");
-        this.routedRowCount = runtime.getCounters().getCounter("routed_rows_received");
+        this.directHolderLimit = configuration.settings().getValue(NodeSettings.QUERY_DIRECT_PRODUCERS);
+        this.relayedTransferCount = counters.getCounter("relayed_transfers");
+        this.routedRowCount = counters.getCounter("routed_rows_received");
     }
 
     /** Returns one partition of the output of stage {@code stageId}, which is an input of the task. */
@@ -83,7 +97,7 @@ public final class PartialFetcher {
     /** A holder that has restarted may listen on another port. */
     private Partial updateAddress(Partial partial) {
         try {
-            return runtime.getMembership()
+            return membership
                     .findNode(partial.getHolderId())
                     .map(holder -> partial.toBuilder()
                             .setHolderAddress(holder.getAddress())
@@ -115,7 +129,7 @@ public final class PartialFetcher {
 
     /** Returns rows of a job's stored result. */
     public BatchSource openStoredRows(StoredRows rows) {
-        return StoredRowReader.openRows(rows, runtime.getReplicatedFiles()::openRange);
+        return StoredRowReader.openRows(rows, replicatedFiles::openRange);
     }
 
     FrameStream openDirect(String queryId, List<Partial> partials, List<Integer> partitions) {
@@ -184,8 +198,8 @@ public final class PartialFetcher {
         Partial contact = transfer.contact();
         return new RemoteFrames(
                 transfer,
-                TaskServiceGrpc.newBlockingV2Stub(runtime.getChannels()
-                                .getChannel(contact.getHolderId(), HostAndPort.fromString(contact.getHolderAddress())))
+                TaskServiceGrpc.newBlockingV2Stub(channels.getChannel(
+                                contact.getHolderId(), HostAndPort.fromString(contact.getHolderAddress())))
                         .readPartials(
                                 request.addAllPartials(transfer.partials()).build()));
     }

@@ -154,7 +154,7 @@ public final class QueryScope {
     }
 
     Partial.Builder setHolder(Partial.Builder partial) {
-        NodeInfo holder = owner.runtime.getLocalNode();
+        NodeInfo holder = owner.localNode;
         return partial.setHolderId(owner.nodeId)
                 .setHolderIncarnation(holder.incarnation())
                 .setHolderAddress(holder.getAddress());

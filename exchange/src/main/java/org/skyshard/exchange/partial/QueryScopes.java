@@ -11,11 +11,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
@@ -37,7 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class QueryScopes {
     private static final Logger LOG = LoggerFactory.getLogger(QueryScopes.class);
 
-    final NodeRuntime runtime;
+    private final NodeConfiguration configuration;
+    final NodeInfo localNode;
+    private final Membership membership;
+    private final RpcChannels channels;
     final String nodeId;
     final FileStore fileStore;
     final long diskQuotaBytes;
@@ -52,12 +56,19 @@ public final class QueryScopes {
     private final AtomicLong seriesCount = new AtomicLong();
     private final Map<String, QueryScope> scopes = new HashMap<>();
 
-    public QueryScopes(NodeRuntime runtime) {
-        NodeConfiguration configuration = runtime.getConfiguration();
-        this.runtime = runtime;
+    public QueryScopes(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Membership membership,
+            RpcChannels channels,
+            FileStore fileStore) {
+        this.configuration = configuration;
+        this.localNode = localNode;
+        this.membership = membership;
+        this.channels = channels;
         this.nodeId = configuration.id();
         this.leaseDuration = configuration.settings().getValue(NodeSettings.QUERY_PARTIAL_LEASE);
-        this.fileStore = runtime.getFileStore();
+        this.fileStore = fileStore;
         this.diskQuotaBytes = configuration.settings().getValue(NodeSettings.QUERY_DISK_QUOTA);
         this.scanMemory = new MemoryBudget(
                 configuration
@@ -82,7 +93,7 @@ public final class QueryScopes {
     }
 
     Path getRootDirectory(boolean isJob) {
-        return runtime.getConfiguration().dataDirectory().resolve(isJob ? "partials/async" : "partials/sync");
+        return configuration.dataDirectory().resolve(isJob ? "partials/async" : "partials/sync");
     }
 
     private void restoreScopes(boolean isJob) {
@@ -198,13 +209,13 @@ public final class QueryScopes {
     /** Returns no job during an outage of the coordinators or the metadata quorum. */
     private Set<String> selectEndedJobs(List<String> jobIds) {
         try {
-            List<NodeInfo> coordinators = runtime.getMembership().getCoordinators();
+            List<NodeInfo> coordinators = membership.getCoordinators();
             if (coordinators.isEmpty()) {
                 return Set.of();
             }
             NodeInfo coordinator = coordinators.get(ThreadLocalRandom.current().nextInt(coordinators.size()));
             return Set.copyOf(RpcErrors.invokeCall(() -> JobStateServiceGrpc.newBlockingStub(
-                                    runtime.getChannels().getChannel(coordinator, Lane.BULK))
+                                    channels.getChannel(coordinator, Lane.BULK))
                             .withDeadlineAfter(Duration.ofSeconds(20))
                             .selectEndedJobs(
                                     JobIdList.newBuilder().addAllIds(jobIds).build()))
@@ -241,6 +252,6 @@ public final class QueryScopes {
     }
 
     String createSeries() {
-        return Long.toUnsignedString(runtime.getLocalNode().incarnation(), 36) + "-" + seriesCount.incrementAndGet();
+        return Long.toUnsignedString(localNode.incarnation(), 36) + "-" + seriesCount.incrementAndGet();
     }
 }

@@ -12,8 +12,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Failures;
@@ -61,30 +67,38 @@ public final class TaskExecutor implements AutoCloseable {
             () -> tasks.forEach(task -> task.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
     private final BackgroundTask scopeExpiry;
 
-    public TaskExecutor(NodeRuntime runtime, TableProvider tables, ChunkTaskRunner chunkRunner) {
-        int coreCount = runtime.getConfiguration().coreCount();
-        this.scopes = new QueryScopes(runtime);
+    public TaskExecutor(
+            NodeConfiguration configuration,
+            NodeInfo localNode,
+            Counters counters,
+            Membership membership,
+            RpcChannels channels,
+            FileStore fileStore,
+            ReplicatedFiles replicatedFiles,
+            TableProvider tables,
+            ChunkTaskRunner chunkRunner) {
+        int coreCount = configuration.coreCount();
+        this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
         this.tables = tables;
         this.scanPermits = new Semaphore(
                 Math.max(
                         MINIMUM_SCAN_PERMIT_COUNT,
-                        (int) (runtime.getConfiguration().memoryBytes() >> 20)
-                                / (1 + runtime.getConfiguration().coreCount())),
+                        (int) (configuration.memoryBytes() >> 20) / (1 + configuration.coreCount())),
                 true);
-        this.inputBuffers = new InputBuffers(runtime.getConfiguration().memoryBytes() / 4);
+        this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4);
         this.chunkRunner = chunkRunner;
-        this.fetcher = new PartialFetcher(runtime, scopes);
+        this.fetcher = new PartialFetcher(configuration, counters, membership, channels, replicatedFiles, scopes);
         // Each concurrent unit needs a useful share of the query's memory.
-        this.unitThreadCount = Math.clamp(runtime.getConfiguration().memoryBytes() >>> 28, 1, coreCount);
+        this.unitThreadCount = Math.clamp(configuration.memoryBytes() >>> 28, 1, coreCount);
         this.scopeExpiry =
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
         this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
         heartbeats.start();
         scopeExpiry.start();
-        runtime.getCounters().registerGauge("running_tasks", tasks::size);
-        runtime.getCounters().registerGauge("queued_interactive_tasks", interactiveLane::getWaitingCount);
-        runtime.getCounters().registerGauge("open_queries", scopes::getScopeCount);
-        runtime.getCounters().registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
+        counters.registerGauge("running_tasks", tasks::size);
+        counters.registerGauge("queued_interactive_tasks", interactiveLane::getWaitingCount);
+        counters.registerGauge("open_queries", scopes::getScopeCount);
+        counters.registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
     }
 
     /** Returns the action that cancels the task. The listener must not block; it is called by one thread at a time. */

@@ -1,9 +1,9 @@
 package org.skyshard.ingest.shuffle;
 
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.ingest.proto.IngestGrpc;
 import org.skyshard.ingest.proto.Peer;
 
@@ -35,7 +35,7 @@ public final class Peers {
                 "");
     }
 
-    public static IngestGrpc.IngestBlockingStub createStub(NodeRuntime runtime, NodeInfo worker) {
-        return IngestGrpc.newBlockingStub(runtime.getChannels().getChannel(worker, Lane.BULK));
+    public static IngestGrpc.IngestBlockingStub createStub(RpcChannels channels, NodeInfo worker) {
+        return IngestGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
     }
 }

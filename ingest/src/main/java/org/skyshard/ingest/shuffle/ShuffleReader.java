@@ -15,8 +15,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -50,13 +51,16 @@ public final class ShuffleReader {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int MAXIMUM_FETCH_COUNT = 4;
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final RpcChannels channels;
     private final UnitStore store;
     private final PhaseContext context;
     private final Predicate<Peer> isLive;
 
-    public ShuffleReader(NodeRuntime runtime, UnitStore store, PhaseContext context, Predicate<Peer> isLive) {
-        this.runtime = runtime;
+    public ShuffleReader(
+            NodeInfo localNode, RpcChannels channels, UnitStore store, PhaseContext context, Predicate<Peer> isLive) {
+        this.localNode = localNode;
+        this.channels = channels;
         this.store = store;
         this.context = context;
         this.isLive = isLive;
@@ -109,10 +113,9 @@ public final class ShuffleReader {
                 worker,
                 units,
                 request,
-                worker.getId().equals(runtime.getLocalNode().id())
+                worker.getId().equals(localNode.id())
                         ? null
-                        : IngestGrpc.newFutureStub(
-                                        runtime.getChannels().getChannel(Peers.toNodeInfo(worker), Lane.BULK))
+                        : IngestGrpc.newFutureStub(channels.getChannel(Peers.toNodeInfo(worker), Lane.BULK))
                                 .withDeadlineAfter(FETCH_TIMEOUT)
                                 .fetchBlocks(request));
     }

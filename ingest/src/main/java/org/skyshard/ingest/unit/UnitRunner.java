@@ -6,11 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.api.MemoryBudget;
@@ -36,7 +37,9 @@ public final class UnitRunner {
      */
     private static final long EARLY_SYNC_BYTES = 4 << 20;
 
-    private final NodeRuntime runtime;
+    private final NodeInfo localNode;
+    private final Counters counters;
+    private final RemoteFiles remoteFiles;
     private final FileStore files;
     private final UnitStore store;
     private final long sortBytes;
@@ -45,12 +48,21 @@ public final class UnitRunner {
     private final Semaphore computePermits;
 
     /** {@code sortBytes} is the memory in which one unit sorts before it spills. */
-    public UnitRunner(NodeRuntime runtime, UnitStore store, int concurrentUnitCount, long sortBytes) {
+    public UnitRunner(
+            NodeInfo localNode,
+            Counters counters,
+            FileStore fileStore,
+            RemoteFiles remoteFiles,
+            UnitStore store,
+            int concurrentUnitCount,
+            long sortBytes) {
         computePermits = new Semaphore(concurrentUnitCount, true);
-        this.runtime = runtime;
+        this.localNode = localNode;
+        this.counters = counters;
+        this.remoteFiles = remoteFiles;
         this.store = store;
         this.sortBytes = sortBytes;
-        files = runtime.getFileStore();
+        files = fileStore;
     }
 
     /** Returns null unless the unit has finished here and its release files are intact. */
@@ -66,7 +78,7 @@ public final class UnitRunner {
     }
 
     public void countReuse() {
-        runtime.getCounters().getCounter("ingest_units_reused").increment();
+        counters.getCounter("ingest_units_reused").increment();
     }
 
     /** The unit's release files are checksummed and made durable later, when the release is staged. */
@@ -96,19 +108,18 @@ public final class UnitRunner {
             }
             resources.checkCancelled();
             store.addOutput(outputPath, phase.getContext().getKey(), request.getFingerprint());
-            runtime.getCounters().getCounter("ingest_units_run").increment();
+            counters.getCounter("ingest_units_run").increment();
             return result;
         }
     }
 
     /** Copies the unit's release files to its other replicas. */
     public void replicateFiles(PhaseContext context, UnitRequest request, UnitResult result) {
-        NodeInfo localNode = runtime.getLocalNode();
         for (Peer replica : request.getReplicasList()) {
             if (!replica.getId().equals(localNode.id())) {
                 for (FileInfo file : getReleaseFiles(context, result)) {
                     NodeInfo target = Peers.toNodeInfo(replica);
-                    if (!runtime.getRemoteFiles().verifyFile(target, file, context.getVerifyChecksums())) {
+                    if (!remoteFiles.verifyFile(target, file, context.getVerifyChecksums())) {
                         copyFile(file, target);
                     }
                 }
@@ -119,7 +130,7 @@ public final class UnitRunner {
     /** Deletes a local file that fails to copy because it is damaged, so that the next attempt writes it again. */
     private void copyFile(FileInfo file, NodeInfo target) {
         try {
-            runtime.getRemoteFiles().copyFile(target, file, List.of(runtime.getLocalNode()));
+            remoteFiles.copyFile(target, file, List.of(localNode));
         } catch (SkyshardException e) {
             if (!Context.current().isCancelled() && !isIntact(file, true)) {
                 files.deleteByPrefix(file.name());

@@ -31,9 +31,4 @@ public record StorageOptions(
     public StorageOptions withScanMode(ScanMode mode) {
         return new StorageOptions(mode, directoryCacheBytes, scanBytesPerSecond, scanReadsPerSecond, pageCacheBytes);
     }
-
-    /** With {@link ScanMode#DIRECT}, limits make a fast disk behave as a slow one. */
-    public StorageOptions withScanLimits(long bytesPerSecond, int readsPerSecond) {
-        return new StorageOptions(scanMode, directoryCacheBytes, bytesPerSecond, readsPerSecond, pageCacheBytes);
-    }
 }

@@ -6,10 +6,10 @@ import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;
@@ -23,14 +23,17 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
-    private final NodeRuntime runtime;
+    private final Membership membership;
+    private final ReleaseCatalog catalog;
     private final QueryService queryService;
     private final JobService jobService;
     private final Cache<String, List<Chunk>> chunksByManifestHash =
             Caffeine.newBuilder().maximumSize(4).build();
 
-    public ClusterBackend(NodeRuntime runtime, QueryService queryService, JobService jobService) {
-        this.runtime = runtime;
+    public ClusterBackend(
+            Membership membership, ReleaseCatalog catalog, QueryService queryService, JobService jobService) {
+        this.membership = membership;
+        this.catalog = catalog;
         this.queryService = queryService;
         this.jobService = jobService;
     }
@@ -49,11 +52,11 @@ public final class ClusterBackend implements TapBackend {
     public PublishedReleases getReleases() {
         List<ReleaseSchema> releases = new ArrayList<>();
         String currentName = null;
-        for (ReleaseStatus status : runtime.getReleaseCatalog().listReleases()) {
+        for (ReleaseStatus status : catalog.listReleases()) {
             if (status.state() != ReleaseState.PUBLISHED) {
                 continue;
             }
-            try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(status.name())) {
+            try (PinnedRelease release = catalog.pinRelease(status.name())) {
                 releases.add(release.getManifest().getSchema());
                 currentName = status.current() ? status.name() : currentName;
             } catch (SkyshardException e) {
@@ -68,7 +71,7 @@ public final class ClusterBackend implements TapBackend {
 
     @Override
     public List<Chunk> listChunks(String releaseName) {
-        try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(releaseName)) {
+        try (PinnedRelease release = catalog.pinRelease(releaseName)) {
             ReleaseManifest manifest = release.getManifest();
             return chunksByManifestHash.get(
                     manifest.getHash(),
@@ -89,20 +92,17 @@ public final class ClusterBackend implements TapBackend {
 
     @Override
     public ReplicaHealth getReplicaHealth(String releaseName) {
-        try (PinnedRelease release = runtime.getReleaseCatalog().pinRelease(releaseName)) {
-            List<DegradedChunk> degradedChunks =
-                    runtime.getReleaseCatalog().getReplicationReport().getReleasesList().stream()
-                            .filter(replication -> replication.getName().equals(releaseName))
-                            .flatMap(replication -> replication.getDegradedUnitsList().stream())
-                            .filter(unit ->
-                                    unit.getUnit() < release.getManifest().getChunkCount())
-                            .map(unit -> new DegradedChunk(unit.getUnit(), unit.getReplicaCount()))
-                            .toList();
-            List<String> unavailableWorkers =
-                    runtime.getReleaseCatalog().getReplicationReport().getWorkersList().stream()
-                            .filter(worker -> !worker.getLive() || worker.getUnresponsive())
-                            .map(worker -> worker.getId())
-                            .toList();
+        try (PinnedRelease release = catalog.pinRelease(releaseName)) {
+            List<DegradedChunk> degradedChunks = catalog.getReplicationReport().getReleasesList().stream()
+                    .filter(replication -> replication.getName().equals(releaseName))
+                    .flatMap(replication -> replication.getDegradedUnitsList().stream())
+                    .filter(unit -> unit.getUnit() < release.getManifest().getChunkCount())
+                    .map(unit -> new DegradedChunk(unit.getUnit(), unit.getReplicaCount()))
+                    .toList();
+            List<String> unavailableWorkers = catalog.getReplicationReport().getWorkersList().stream()
+                    .filter(worker -> !worker.getLive() || worker.getUnresponsive())
+                    .map(worker -> worker.getId())
+                    .toList();
             return new ReplicaHealth(release.getPlacement().getReplicaCount(), degradedChunks, unavailableWorkers);
         }
     }
@@ -110,14 +110,13 @@ public final class ClusterBackend implements TapBackend {
     @Override
     public List<NodeInfo> listNodes() {
         return ImmutableList.<NodeInfo>builder()
-                .addAll(runtime.getMembership().getCoordinators())
-                .addAll(runtime.getMembership().getWorkers())
+                .addAll(membership.getCoordinators())
+                .addAll(membership.getWorkers())
                 .build();
     }
 
     @Override
     public List<String> findReadinessProblems() {
-        Membership membership = runtime.getMembership();
         List<String> problems = new ArrayList<>();
         if (!membership.isConnected()) {
             problems.add("the coordinator is not connected to a metadata quorum");

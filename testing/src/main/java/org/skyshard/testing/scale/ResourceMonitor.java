@@ -7,16 +7,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.skyshard.cli.cluster.LocalNode;
-import org.skyshard.cluster.NodeRuntime;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.common.SkyshardException;
 
 /** Prints the resource use of the nodes, and the workers' and clients' traffic, for each interval. */
 final class ResourceMonitor implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(10);
 
-    private final NodeRuntime observer;
+    private final ClusterRuntime observer;
     private final List<LocalNode> nodes;
     private final WorkerFleet fleet;
     private final LookupLoad lookups;
@@ -24,7 +25,7 @@ final class ResourceMonitor implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final Map<String, Long> lastValues = new HashMap<>();
 
-    ResourceMonitor(NodeRuntime observer, List<LocalNode> nodes, WorkerFleet fleet, LookupLoad lookups) {
+    ResourceMonitor(ClusterRuntime observer, List<LocalNode> nodes, WorkerFleet fleet, LookupLoad lookups) {
         this.observer = observer;
         this.nodes = nodes;
         this.fleet = fleet;
@@ -67,7 +68,9 @@ final class ResourceMonitor implements AutoCloseable {
 
     private String fetchHeapMegabytes(NodeInfo node) {
         try {
-            return Long.toString(observer.fetchCounters(node).getOrDefault("heap_used_bytes", 0L) >> 20);
+            return Long.toString(
+                    CounterService.fetchCounters(observer.getChannels(), node).getOrDefault("heap_used_bytes", 0L)
+                            >> 20);
         } catch (SkyshardException e) {
             return e.getCode().name();
         }

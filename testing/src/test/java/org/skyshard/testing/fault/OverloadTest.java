@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +26,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.skyshard.cli.cluster.ClusterLayout;
-import org.skyshard.cli.cluster.LocalCluster;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.JobSummary;
@@ -139,24 +136,8 @@ class OverloadTest {
     }
 
     private static void restartCluster(Map<String, String> extraSettings) throws IOException {
-        ClusterLayout layout = cluster.getNode("worker-0").layout();
-        Map<String, String> settings = new HashMap<>(layout.settings());
-        settings.putAll(extraSettings);
-        LocalCluster changed = new LocalCluster(
-                cluster.getDirectory(),
-                new ClusterLayout(
-                        layout.formatVersion(),
-                        layout.metadataAddresses(),
-                        layout.coordinatorCount(),
-                        layout.workerCount(),
-                        layout.httpPort(),
-                        layout.workerCores(),
-                        layout.workerMemoryBytes(),
-                        layout.coordinatorMemoryBytes(),
-                        settings,
-                        layout.jvmOptions()));
         cluster.killAllNodes();
-        changed.startNodes(changed.listNodes(), _ -> {});
+        cluster.restartWithSettings(extraSettings);
     }
 
     private static List<Path> listJobFiles(String jobId) {

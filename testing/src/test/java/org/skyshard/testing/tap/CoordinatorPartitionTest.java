@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.reflect.Reflection;
 import io.grpc.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.ClusterRuntime;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
@@ -78,20 +76,21 @@ class CoordinatorPartitionTest {
             releases.publishRelease("dr1");
         }
         silentSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        runtime = new ClusterRuntime(NodeConfiguration.createLocal(
-                "coordinator-1",
-                NodeRole.COORDINATOR,
-                directory.resolve("coordinator"),
-                cluster.getMetadataAddresses(),
-                new Settings(Map.of())));
-        NodeRuntime partitioned = Reflection.newProxy(
-                NodeRuntime.class,
-                (_, method, arguments) -> method.getName().equals("getChannels")
-                        ? new PartitionedChannels(runtime.getChannels())
-                        : method.invoke(runtime, arguments));
-        coordinator = new CoordinatorNode(partitioned);
+        runtime =
+                new ClusterRuntime(NodeConfiguration.createLocal(
+                        "coordinator-1",
+                        NodeRole.COORDINATOR,
+                        directory.resolve("coordinator"),
+                        cluster.getMetadataAddresses(),
+                        new Settings(Map.of()))) {
+                    @Override
+                    public RpcChannels getChannels() {
+                        return new PartitionedChannels(super.getChannels());
+                    }
+                };
+        coordinator = new CoordinatorNode(runtime);
         coordinator.start();
-        server = TapServer.start(partitioned, coordinator);
+        server = TapServer.start(runtime, coordinator);
         runtime.registerNode();
         client = new TapClient(server.getUrl());
         objectId =

@@ -6,9 +6,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.plan.QueryPlan;
@@ -38,19 +39,21 @@ public final class ExecutorWarmUp implements AutoCloseable {
     /** Scans of this many bytes have run the kernels that users need more often than the warm-up would. */
     private static final long MAX_SCAN_BYTES = 256 << 20;
 
-    private final NodeRuntime runtime;
+    private final Counters counters;
+    private final FileStore fileStore;
     private final Runnable onCompletion;
     private volatile boolean closed;
 
-    private ExecutorWarmUp(NodeRuntime runtime, Runnable onCompletion) {
-        this.runtime = runtime;
+    private ExecutorWarmUp(Counters counters, FileStore fileStore, Runnable onCompletion) {
+        this.counters = counters;
+        this.fileStore = fileStore;
         this.onCompletion = onCompletion;
     }
 
     /** {@code onCompletion} runs after a warm-up during which the worker neither read nor loaded release data. */
-    public static ExecutorWarmUp startWarmUp(NodeRuntime runtime, Runnable onCompletion) {
-        ExecutorWarmUp warmUp = new ExecutorWarmUp(runtime, onCompletion);
-        NodeConfiguration configuration = runtime.getConfiguration();
+    public static ExecutorWarmUp startWarmUp(
+            NodeConfiguration configuration, Counters counters, FileStore fileStore, Runnable onCompletion) {
+        ExecutorWarmUp warmUp = new ExecutorWarmUp(counters, fileStore, onCompletion);
         boolean isEnabledByDefault = configuration.coreCount() >= MIN_CORE_COUNT
                 && configuration.memoryBytes() >= MIN_HEAP_BYTES
                 && hasOptimizingCompiler();
@@ -64,7 +67,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
         while (!closed && !hasRelease()) {
             Concurrency.sleepFor(POLL_INTERVAL);
         }
-        Path directory = runtime.getFileStore().createTemporaryPath();
+        Path directory = fileStore.createTemporaryPath();
         try {
             try {
                 runRounds(directory);
@@ -102,7 +105,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
     }
 
     private boolean hasRelease() {
-        return !runtime.getFileStore().listDirectory("releases").isEmpty() || getCounter("ingest_units_run") > 0;
+        return !fileStore.listDirectory("releases").isEmpty() || getCounter("ingest_units_run") > 0;
     }
 
     private boolean isNeeded() {
@@ -110,7 +113,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
     }
 
     private long getCounter(String name) {
-        return runtime.getCounters().createSnapshot().getOrDefault(name, 0L);
+        return counters.createSnapshot().getOrDefault(name, 0L);
     }
 
     private static boolean hasOptimizingCompiler() {

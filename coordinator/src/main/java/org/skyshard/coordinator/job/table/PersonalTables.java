@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import org.skyshard.cluster.NodeRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -37,7 +39,7 @@ public final class PersonalTables implements UserTables {
     private static final Logger LOG = LoggerFactory.getLogger(PersonalTables.class);
     private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
 
-    private final NodeRuntime runtime;
+    private final Membership membership;
     private final JobStore store;
     private final TableDirectory directory;
     private final ResultPins pins;
@@ -46,17 +48,19 @@ public final class PersonalTables implements UserTables {
 
     /** {@code jobRunner} runs a request as a job, and waits for its result. */
     public PersonalTables(
-            NodeRuntime runtime,
+            NodeConfiguration configuration,
+            Membership membership,
+            MetadataStore metadataStore,
             JobStore store,
             JobFiles files,
             TableDirectory directory,
             Function<QueryRequest, QueryResult> jobRunner) {
-        this.runtime = runtime;
+        this.membership = membership;
         this.store = store;
         this.directory = directory;
         this.jobRunner = jobRunner;
-        pins = new ResultPins(runtime.getMetadataStore());
-        results = new ResultTables(store, files, runtime.getConfiguration().memoryBytes() / HEAP_BYTES_PER_CACHE_BYTE);
+        pins = new ResultPins(metadataStore);
+        results = new ResultTables(store, files, configuration.memoryBytes() / HEAP_BYTES_PER_CACHE_BYTE);
     }
 
     public static SkyshardException createUnknownTable(String name, List<PersonalTableList.Entry> entries) {
@@ -169,7 +173,7 @@ public final class PersonalTables implements UserTables {
     /** Lists nothing without a quorum, so that the schemas of the releases stay available. */
     @Override
     public List<TableSchema> listPersonalTables(String user, UserRole role) {
-        if (role == UserRole.ANONYMOUS || !runtime.getMembership().isConnected()) {
+        if (role == UserRole.ANONYMOUS || !membership.isConnected()) {
             return List.of();
         }
         return Concurrency.mapInParallel(

@@ -64,11 +64,6 @@ public final class AggregateLayout {
         return states;
     }
 
-    /** Returns false if the calls only count rows, and so gain nothing from runs. */
-    boolean readsArguments() {
-        return scatterPassCount > 0;
-    }
-
     /** Returns true if sorting a batch by group costs less than updating the states row by row. */
     public boolean prefersRuns() {
         return scatterPassCount >= SORT_PASS_COUNT;

@@ -1,0 +1,37 @@
+package org.skyshard.cluster.rpc;
+
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Map;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.proto.CounterServiceGrpc;
+import org.skyshard.cluster.proto.CounterValues;
+import org.skyshard.cluster.proto.EmptyMessage;
+
+/** Serves a node's counters to other nodes. */
+public final class CounterService extends CounterServiceGrpc.CounterServiceImplBase {
+    private final Counters counters;
+
+    public CounterService(Counters counters) {
+        this.counters = counters;
+    }
+
+    /** Fetches the counters of any coordinator or worker. */
+    public static Map<String, Long> fetchCounters(RpcChannels channels, NodeInfo node) {
+        return RpcErrors.invokeCall(
+                        () -> CounterServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
+                                .withDeadlineAfter(Duration.ofSeconds(5))
+                                .getCounters(EmptyMessage.getDefaultInstance()))
+                .getValuesMap();
+    }
+
+    @Override
+    public void getCounters(EmptyMessage request, StreamObserver<CounterValues> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> CounterValues.newBuilder()
+                        .putAllValues(counters.createSnapshot())
+                        .build());
+    }
+}
