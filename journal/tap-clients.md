@@ -50,3 +50,17 @@ realms were refused, as are EdDSA tokens. Rotating the realm's key showed what t
 
 On that cluster, all ten listening ZooKeeper ports and both gRPC ports closed a plain connection, and answered TLS without a
 certificate, or with another authority's, by an alert.
+
+## Geometry, TSV and load balancers
+
+**Geometry.** Plans have no array type, and a geometry reaches the result as text. Adding the type would touch every operator and
+stored format. Instead the planner marks the result column, and the BINARY2 encoder parses the text, which is exact because it is the
+shortest decimal that identifies each double. The cost of that parsing was not measured. The console had to learn arrays too: it took
+every `double` field for eight bytes.
+
+**TSV.** TAP asks for one line for each row and forbids tabs in values, so quoting as in CSV did not conform. Replacing tabs by spaces
+loses data. Escaping all backslashes would alter ordinary text such as `\alpha`. Only quoted values have escapes, which is reversible and
+leaves most values unchanged.
+
+**Load balancers.** The first test through a round-robin proxy showed that `release load` fails there, since only the accepting
+coordinator knows a load's progress. The load itself continues. The error message and the manual now say to use one coordinator's URL.

@@ -44,7 +44,7 @@ public final class NodeSettings {
             ofNumbers(0, 100),
             BOTH,
             "5",
-            "Further space that results, spills and loads leave for those and for repair. It is a share of the node's files plus the disk's free space at the node's start, so other programs' files do not count.");
+            "Space beyond `disk.reserved_bytes` that results, spills and loads leave for checkpoints, uploads and repair. It is a share of the node's files plus the disk's free space at the node's start, so other programs' files do not count.");
     public static final Setting<Long> DISK_RESERVED_BYTES = defineSetting(
             "disk.reserved_bytes",
             ofSizes(0),
@@ -78,7 +78,7 @@ public final class NodeSettings {
             ofSizes(1),
             COORDINATOR,
             "1m",
-            "The mean rate of those passes for each worker: 90 GB of replicas a day.");
+            "The mean rate at which each worker's stored results are checksummed. The default covers 90 GB a day.");
     public static final Setting<Duration> JOB_SWEEP_INTERVAL = defineSetting(
             "job.sweep_interval",
             ofDurations("1ms"),
@@ -90,7 +90,7 @@ public final class NodeSettings {
             ofDurations("0s"),
             COORDINATOR,
             "none",
-            "The longest execution of a synchronous query and of a job.");
+            "The longest execution of a job, without its time in the queue.");
     public static final Setting<Duration> JOB_VERIFICATION_INTERVAL = defineSetting(
             "job.verification_interval",
             ofDurations("0s"),
@@ -124,7 +124,7 @@ public final class NodeSettings {
             ofDurations("1s", "2m"),
             BOTH,
             "6s",
-            "The silence after which a node leaves the membership; 1s to 2m.");
+            "The silence after which a node leaves the membership.");
     public static final Setting<Long> MYDB_BYTES_PER_USER = defineSetting(
             "mydb.bytes_per_user",
             ofSizes(0),
@@ -196,7 +196,7 @@ public final class NodeSettings {
             ofDurations("0s"),
             COORDINATOR,
             "none",
-            "The longest execution of a synchronous query and of a job.");
+            "The longest execution of a synchronous query, without its time in the queue.");
     public static final Setting<Duration> QUERY_UNAVAILABLE_GRACE = defineSetting(
             "query.unavailable_grace",
             ofDurations("0s"),
@@ -208,7 +208,7 @@ public final class NodeSettings {
             ofDurations("1ms", "50s"),
             COORDINATOR,
             "10s",
-            "How long the current release is known without a quorum, and how long a publish waits for a dead coordinator; at most 50s.");
+            "How long the current release is known without a quorum, and how long a publish waits for a dead coordinator.");
     public static final Setting<Long> REPAIR_BYTES_PER_SECOND = defineSetting(
             "repair.bytes_per_second",
             ofSizes(1),
