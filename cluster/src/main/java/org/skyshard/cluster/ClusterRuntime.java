@@ -253,7 +253,8 @@ public class ClusterRuntime implements AutoCloseable {
             server.addDiskBoundService(created.createService());
             reconciler = created;
         } else {
-            LeasedReleaseCatalog created = retryUntilAvailable(() -> new LeasedReleaseCatalog(services));
+            LeasedReleaseCatalog created =
+                    retryUntilAvailable(() -> new LeasedReleaseCatalog(services, metadata.createFlags()));
             resources.push(created::close);
             server.addService(created.getService());
             releaseCatalog = created;

@@ -2,6 +2,7 @@ package org.skyshard.cluster.metadata;
 
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
@@ -22,6 +23,8 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FlagRequest;
+import org.skyshard.cluster.proto.FlagState;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
@@ -63,11 +66,7 @@ public final class MemberClient implements AutoCloseable {
         Queue<MemberAddress> answering = new ConcurrentLinkedQueue<>();
         for (MemberAddress member : members) {
             Futures.addCallback(
-                    MemberServiceGrpc.newFutureStub(channels.getChannel(member.getNodeId(), member.getControlAddress()))
-                            .withExecutor(MoreExecutors.directExecutor())
-                            .withWaitForReady()
-                            .withDeadlineAfter(SELECTION_TIMEOUT)
-                            .awaitServing(EmptyMessage.getDefaultInstance()),
+                    createFutureStub(member, SELECTION_TIMEOUT).awaitServing(EmptyMessage.getDefaultInstance()),
                     new FutureCallback<>() {
                         @Override
                         public void onSuccess(@Nullable MemberState state) {
@@ -87,6 +86,13 @@ public final class MemberClient implements AutoCloseable {
         } catch (ExecutionException | TimeoutException _) {
             return Optional.ofNullable(answering.peek());
         }
+    }
+
+    /** Sends the request to all members at once, and returns their answers in the order of arrival. */
+    List<ListenableFuture<FlagState>> updateFlag(FlagRequest request, Duration timeout) {
+        return Futures.inCompletionOrder(members.stream()
+                .map(member -> createFutureStub(member, timeout).updateFlag(request))
+                .toList());
     }
 
     /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */
@@ -131,6 +137,13 @@ public final class MemberClient implements AutoCloseable {
         return members.stream()
                 .filter(member -> filter.test(states.get(member.index()).getPhase()))
                 .toList();
+    }
+
+    private MemberServiceGrpc.MemberServiceFutureStub createFutureStub(MemberAddress member, Duration timeout) {
+        return MemberServiceGrpc.newFutureStub(channels.getChannel(member.getNodeId(), member.getControlAddress()))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withWaitForReady()
+                .withDeadlineAfter(timeout);
     }
 
     private MemberServiceGrpc.MemberServiceBlockingStub createStub(MemberAddress member, Duration timeout) {

@@ -25,6 +25,10 @@ final class MemberSelector implements HostProvider, AutoCloseable {
         client = new MemberClient(members, credentials);
     }
 
+    MemberClient getClient() {
+        return client;
+    }
+
     @Override
     public int size() {
         return members.size();

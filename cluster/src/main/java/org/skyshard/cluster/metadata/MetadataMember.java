@@ -2,10 +2,13 @@ package org.skyshard.cluster.metadata;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,8 @@ import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FlagRequest;
+import org.skyshard.cluster.proto.FlagState;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
@@ -175,6 +180,11 @@ public final class MetadataMember implements AutoCloseable {
     }
 
     private final class ControlService extends MemberServiceGrpc.MemberServiceImplBase {
+        private final long incarnation = new SecureRandom().nextLong();
+
+        /** See {@link QuorumFlags}. There is one for each publish or drop. */
+        private final Set<Long> setFlagIds = ConcurrentHashMap.newKeySet();
+
         @Override
         public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
             RpcErrors.sendResponse(observer, MetadataMember.this::getState);
@@ -190,6 +200,20 @@ public final class MetadataMember implements AutoCloseable {
             servingWaiters.add(waiter);
             var _ = waiter.completeOnTimeout(false, SERVING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .thenRun(() -> getMemberState(request, observer));
+        }
+
+        @Override
+        public void updateFlag(FlagRequest request, StreamObserver<FlagState> observer) {
+            if (request.getSet()) {
+                setFlagIds.add(request.getId());
+            }
+            RpcErrors.sendResponse(
+                    observer,
+                    () -> FlagState.newBuilder()
+                            .setSet(setFlagIds.contains(request.getId()))
+                            .setIncarnation(incarnation)
+                            .setMemberCount(configuration.members().size())
+                            .build());
         }
 
         @Override

@@ -72,6 +72,10 @@ final class ZooKeeperSession implements AutoCloseable {
         curator.start();
     }
 
+    MemberClient getMemberClient() {
+        return selector.getClient();
+    }
+
     boolean isConnected() {
         return !closed && curator.getZookeeperClient().isConnected();
     }

@@ -52,6 +52,10 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         session = new ZooKeeperSession(addresses, sessionTimeout, credentials, this::reportConnectionState);
     }
 
+    public QuorumFlags createFlags() {
+        return new QuorumFlags(session.getMemberClient());
+    }
+
     public boolean isConnected() {
         return session.isConnected();
     }

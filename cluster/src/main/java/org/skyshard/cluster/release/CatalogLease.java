@@ -17,7 +17,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -26,7 +25,6 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
-import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.SkyshardException;
@@ -89,20 +87,9 @@ final class CatalogLease implements AutoCloseable {
         return snapshot;
     }
 
-    /** Returns whether no publish or drop can have taken effect that the cached catalog does not include. */
-    boolean isAuthoritative() {
-        return isValid(catalog -> catalog.getSwitchId() == 0);
-    }
-
-    /** Like {@link #isAuthoritative}, but only for the choice of the current release. */
-    boolean isCurrentReleaseKnown() {
-        return isValid(catalog -> catalog.getSwitchId() == 0 || catalog.getSwitchKeepsCurrent());
-    }
-
-    /** The time is read first, because a renewal sets it after the snapshot to which it applies. */
-    private boolean isValid(Predicate<CatalogRecord> isStable) {
-        long renewed = renewedNanos;
-        return isStable.test(snapshot.catalog()) && System.nanoTime() - renewed < duration.toNanos();
+    /** Returns whether no switch can have taken effect that a subsequent {@link #getSnapshot} lacks, even as pending. */
+    boolean isValid() {
+        return System.nanoTime() - renewedNanos < duration.toNanos();
     }
 
     /** Returns whether renewals have been attempted without success for at least {@code timeout}. */

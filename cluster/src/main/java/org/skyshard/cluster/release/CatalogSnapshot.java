@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.PendingSwitch;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -67,6 +68,16 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
             });
         }
         return changed;
+    }
+
+    /** Returns the catalog as it is once its pending switch has taken effect. */
+    CatalogRecord.Builder applyPendingSwitch() {
+        PendingSwitch pending = catalog.getPendingSwitch();
+        return putRelease(getByName(pending.getReleaseName()).toBuilder()
+                        .setState(pending.getState())
+                        .build())
+                .setCurrentName(pending.getCurrentName())
+                .clearPendingSwitch();
     }
 
     CatalogRecord.Builder removeRelease(String name) {

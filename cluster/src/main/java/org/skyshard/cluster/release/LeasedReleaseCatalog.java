@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.QuorumFlags;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -38,6 +39,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     private final ReleaseTransitions transitions;
     private final ReplicationReporter reporter;
     private final CatalogLease lease;
+    private final VisibleCatalog visibleCatalog;
     private final BackgroundTask loader =
             new BackgroundTask("release-loader", MAINTENANCE_INTERVAL, this::loadReleases);
     private final List<BackgroundTask> tasks;
@@ -45,16 +47,17 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     /** The newest loaded placement by manifest hash, so that no query waits for a changed placement to load. */
     private final Map<String, AtomicReference<Placement>> placements = new ConcurrentHashMap<>();
 
-    public LeasedReleaseCatalog(ReleaseServices services) {
+    public LeasedReleaseCatalog(ReleaseServices services, QuorumFlags flags) {
         this.services = services;
         catalogFiles = new CatalogFiles(services);
         stager = new ReleaseStager(services, catalogFiles);
-        transitions = new ReleaseTransitions(services.metadata());
+        transitions = new ReleaseTransitions(services.metadata(), flags);
         lease = new CatalogLease(
                 services.metadata(),
                 services.localNode().id(),
                 services.settings().getValue(NodeSettings.RELEASE_LEASE),
                 loader::requestRun);
+        visibleCatalog = new VisibleCatalog(lease, flags);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
         ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter);
@@ -82,14 +85,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     public PinnedRelease pinRelease(@Nullable String name) {
         if (name != null) {
             refreshIfConnected();
-        } else if (!lease.isCurrentReleaseKnown() && !lease.awaitRenewal()) {
+        } else if (!visibleCatalog.confirmCurrentRelease()) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
                     "the current release is unknown without a metadata quorum; name the release, as in RELEASE.table");
         }
-        return lease.addPin(snapshot -> snapshot.findByName(
-                                name == null ? snapshot.catalog().getCurrentName() : name)
-                        .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.PUBLISHED))
+        return lease.addPin(snapshot -> findPublishedRelease(visibleCatalog.applySwitch(snapshot), name))
                 .map(this::openPin)
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.NOT_FOUND,
@@ -109,7 +110,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     @Override
     public boolean isPinningBlocked(Duration timeout) {
-        return !lease.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout);
+        return !visibleCatalog.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout);
     }
 
     @Override
@@ -148,7 +149,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     @Override
     public List<ReleaseStatus> listReleases() {
         refreshIfConnected();
-        CatalogRecord catalog = lease.getSnapshot().catalog();
+        CatalogRecord catalog = visibleCatalog.applySwitch(lease.getSnapshot()).catalog();
         return catalog.getReleasesList().stream()
                 .map(release -> new ReleaseStatus(
                         release.getName(),
@@ -221,9 +222,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     private void refreshIfConnected() {
-        if (!lease.isAuthoritative() && services.membership().isConnected()) {
-            lease.awaitRenewal();
-        }
+        visibleCatalog.refreshCatalog(services.membership().isConnected());
+    }
+
+    private static Optional<ReleaseRecord> findPublishedRelease(CatalogSnapshot snapshot, @Nullable String name) {
+        return snapshot.findByName(name == null ? snapshot.catalog().getCurrentName() : name)
+                .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.PUBLISHED);
     }
 
     private PinnedRelease openPin(ReleaseRecord release) {

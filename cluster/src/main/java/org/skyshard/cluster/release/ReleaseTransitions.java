@@ -3,14 +3,16 @@ package org.skyshard.cluster.release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.QuorumFlags;
 import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.PendingSwitch;
+import org.skyshard.cluster.proto.QuorumFlag;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -20,30 +22,27 @@ import org.slf4j.LoggerFactory;
 /**
  * Publishes, drops and deletes releases. Thread-safe.
  *
- * <p>A change of visibility has two phases. The first marks the catalog as switching and waits until every lease has
- * acknowledged that or expired; from then on coordinators confirm the catalog with a quorum before each use. The second
- * is one write that makes the change and removes the mark. With a single phase, one coordinator could answer from the
- * new release while another still defaulted to the old one.
+ * <p>A change of visibility is first stored in the catalog as a pending switch, which is never revoked. Coordinators that
+ * see it read its flag before each query. Once every lease has acknowledged the switch or expired, setting the flag makes
+ * the change visible to all at the same moment, and a last write applies it to the catalog. With a single write, one
+ * coordinator could answer from the new release while another still defaulted to the old one.
  */
 final class ReleaseTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(ReleaseTransitions.class);
     private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(60);
 
-    /** A mark that all leases have acknowledged for this long is removed. A command that is only slow then sets a new one. */
-    private static final Duration ABANDONED_MARK_TIMEOUT = Duration.ofSeconds(3);
-
     private final CatalogStore store;
     private final LeaseTable leases;
-    private long observedSwitchId;
-    private long switchObservedNanos;
+    private final QuorumFlags flags;
 
-    ReleaseTransitions(MetadataStore metadata) {
+    ReleaseTransitions(MetadataStore metadata, QuorumFlags flags) {
+        this.flags = flags;
         store = new CatalogStore(metadata);
         leases = new LeaseTable(metadata);
     }
 
     void publishRelease(String name) {
-        switchCatalog(snapshot -> {
+        switchCatalog(name, snapshot -> {
             ReleaseRecord release = snapshot.getByName(name);
             ReleaseState state = CatalogSnapshot.getState(release);
             if (state == ReleaseState.LOADING || state == ReleaseState.DROPPING) {
@@ -82,14 +81,18 @@ final class ReleaseTransitions {
                 .filter(release -> release.getDirectory().equals(directory));
         store.updateCatalog(snapshot -> finder
                 .apply(snapshot)
+                .filter(_ ->
+                        !snapshot.catalog().getPendingSwitch().getReleaseName().equals(name))
                 .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.LOADING
                         || CatalogSnapshot.getState(release) == ReleaseState.STAGED)
                 .map(release -> snapshot.createUpdate(markDropping(snapshot, release)))
                 .stream()
                 .toList());
-        switchCatalog(snapshot -> finder.apply(snapshot)
-                .filter(release -> CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
-                .map(release -> markDropping(snapshot, release)));
+        switchCatalog(
+                name,
+                snapshot -> finder.apply(snapshot)
+                        .filter(release -> CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
+                        .map(release -> markDropping(snapshot, release)));
         return Concurrency.waitUntil(
                 () -> {
                     CatalogSnapshot snapshot = store.readCatalog();
@@ -104,7 +107,7 @@ final class ReleaseTransitions {
                 timeout);
     }
 
-    /** Expires leases, and completes or undoes what a crashed coordinator left. Called by one thread. */
+    /** Expires leases, and completes what a crashed coordinator left. Called by one thread. */
     void runMaintenance(CatalogSnapshot snapshot) {
         var _ = leases.listValidLeases();
         for (ReleaseRecord release : snapshot.catalog().getReleasesList()) {
@@ -112,14 +115,8 @@ final class ReleaseTransitions {
                 deleteIfUnpinned(snapshot, release);
             }
         }
-        long switchId = snapshot.catalog().getSwitchId();
-        if (switchId != observedSwitchId || (switchId != 0 && !isAcknowledged(snapshot))) {
-            observedSwitchId = switchId;
-            switchObservedNanos = System.nanoTime();
-        } else if (switchId != 0 && System.nanoTime() - switchObservedNanos > ABANDONED_MARK_TIMEOUT.toNanos()) {
-            store.updateCatalog(latest -> latest.catalog().getSwitchId() == switchId
-                    ? List.of(latest.createUpdate(clearMark(latest.catalog().toBuilder())))
-                    : List.of());
+        if (snapshot.catalog().hasPendingSwitch()) {
+            var _ = tryCompleteSwitch(snapshot);
         }
     }
 
@@ -142,68 +139,68 @@ final class ReleaseTransitions {
         return catalog.getCurrentName().equals(release.getName()) ? catalog.clearCurrentName() : catalog;
     }
 
-    /** Applies {@code change} in two phases; it returns nothing if the catalog already includes it. */
-    private void switchCatalog(Function<CatalogSnapshot, Optional<CatalogRecord.Builder>> change) {
-        CatalogSnapshot latest = store.readLatestCatalog();
-        if (change.apply(latest)
-                .filter(changed -> !keepsCurrent(latest, changed))
-                .isPresent()) {
-            // While the mark is set, lookups wait whenever the quorum does. An empty change outlasts silent leases
-            // before that.
-            awaitAcknowledgments(
-                    store.updateCatalog(snapshot -> List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()))));
-        }
-        AtomicBoolean applied = new AtomicBoolean();
-        while (!applied.get()) {
-            CatalogSnapshot marked = store.updateCatalog(snapshot -> {
-                Optional<CatalogRecord.Builder> changed = change.apply(snapshot);
-                applied.set(changed.isEmpty());
-                return changed.isEmpty() || isMarkedFor(snapshot, changed.get())
-                        ? List.of()
-                        : List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
-                                .setSwitchId(ThreadLocalRandom.current().nextLong() | 1)
-                                .setSwitchKeepsCurrent(keepsCurrent(snapshot, changed.get()))));
-            });
-            long switchId = marked.catalog().getSwitchId();
-            if (applied.get() || switchId == 0) {
-                continue;
+    /**
+     * Applies {@code change}, which may alter only the state of release {@code name} and the current name. It returns nothing if
+     * the catalog already includes it. The pending switch of a concurrent command is completed first.
+     */
+    private void switchCatalog(String name, Function<CatalogSnapshot, Optional<CatalogRecord.Builder>> change) {
+        while (true) {
+            QuorumFlag flag = flags.createFlag();
+            AtomicBoolean proposed = new AtomicBoolean();
+            // A write of unknown outcome may have been completed already, so its flag is not used again.
+            CatalogSnapshot marked =
+                    store.updateCatalog(snapshot -> snapshot.catalog().hasPendingSwitch() || proposed.getAndSet(true)
+                            ? List.of()
+                            : change
+                                    .apply(snapshot)
+                                    .map(changed -> createSwitch(snapshot, name, changed.build(), flag))
+                                    .stream()
+                                    .toList());
+            if (marked.catalog().hasPendingSwitch()) {
+                completeSwitch(marked);
+                if (marked.catalog().getPendingSwitch().getFlag().equals(flag)) {
+                    return;
+                }
+            } else if (change.apply(marked).isEmpty()) {
+                return;
             }
-            awaitAcknowledgments(marked);
-            store.updateCatalog(snapshot -> {
-                Optional<CatalogRecord.Builder> changed = change.apply(snapshot);
-                CatalogRecord.Builder replacement = changed.orElseGet(snapshot.catalog()::toBuilder);
-                boolean stillSwitching =
-                        snapshot.catalog().getSwitchId() == switchId && isMarkedFor(snapshot, replacement);
-                applied.set(changed.isEmpty() || stillSwitching);
-                return stillSwitching ? List.of(snapshot.createUpdate(clearMark(replacement))) : List.of();
-            });
         }
     }
 
-    private static boolean keepsCurrent(CatalogSnapshot snapshot, CatalogRecord.Builder changed) {
-        return changed.getCurrentName().equals(snapshot.catalog().getCurrentName());
+    private static MetadataOperation createSwitch(
+            CatalogSnapshot snapshot, String name, CatalogRecord changed, QuorumFlag flag) {
+        return snapshot.createUpdate(snapshot.catalog().toBuilder()
+                .setPendingSwitch(PendingSwitch.newBuilder()
+                        .setFlag(flag)
+                        .setReleaseName(name)
+                        .setState(new CatalogSnapshot(changed, snapshot.version())
+                                .getByName(name)
+                                .getState())
+                        .setCurrentName(changed.getCurrentName())));
     }
 
-    /** Returns whether the catalog has a mark, perhaps of a concurrent command, that covers the change. */
-    private static boolean isMarkedFor(CatalogSnapshot snapshot, CatalogRecord.Builder changed) {
-        return snapshot.catalog().getSwitchId() != 0
-                && (!snapshot.catalog().getSwitchKeepsCurrent() || keepsCurrent(snapshot, changed));
-    }
-
-    private static CatalogRecord.Builder clearMark(CatalogRecord.Builder catalog) {
-        return catalog.clearSwitchId().clearSwitchKeepsCurrent();
-    }
-
-    private void awaitAcknowledgments(CatalogSnapshot snapshot) {
-        if (!Concurrency.waitUntil(() -> isAcknowledged(snapshot), SWITCH_TIMEOUT)) {
+    private void completeSwitch(CatalogSnapshot marked) {
+        if (!Concurrency.waitUntil(() -> tryCompleteSwitch(marked), SWITCH_TIMEOUT)) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
-                    "a coordinator's lease was neither renewed nor expired after " + SWITCH_TIMEOUT.toSeconds() + " s");
+                    "the change of release "
+                            + marked.catalog().getPendingSwitch().getReleaseName() + " is still pending after "
+                            + SWITCH_TIMEOUT.toSeconds()
+                            + " s; it takes effect once every coordinator's lease is renewed or expired and most metadata members answer");
         }
     }
 
-    private boolean isAcknowledged(CatalogSnapshot snapshot) {
-        return leases.listValidLeases().stream().allMatch(lease -> lease.getCatalogVersion() >= snapshot.version());
+    private boolean tryCompleteSwitch(CatalogSnapshot marked) {
+        QuorumFlag flag = marked.catalog().getPendingSwitch().getFlag();
+        if (leases.listValidLeases().stream().anyMatch(lease -> lease.getCatalogVersion() < marked.version())
+                || !flags.setFlag(flag)) {
+            return false;
+        }
+        store.updateCatalog(
+                latest -> latest.catalog().getPendingSwitch().getFlag().equals(flag)
+                        ? List.of(latest.createUpdate(latest.applyPendingSwitch()))
+                        : List.of());
+        return true;
     }
 
     /**

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.QuorumFlag;
 
 /** Member 2 is down, members 0 and 1 acknowledge a write and stop, and member 1 returns with an old or empty disk. */
 class MemberRestartTest {
@@ -118,6 +119,28 @@ class MemberRestartTest {
         awaitQuorum();
         for (int index = 0; index < 3; index++) {
             assertThat(listJobs(index)).containsExactly("new", "old");
+        }
+    }
+
+    @Test
+    void neverReadsASetFlagAsUnset() throws IOException {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        try (MemberClient client = new MemberClient(MemberAddress.parseAddresses(addresses), null)) {
+            QuorumFlags flags = new QuorumFlags(client);
+            QuorumFlag flag =
+                    await().atMost(TIMEOUT).until(flags::createFlag, created -> created.getIncarnationsCount() == 3);
+            members.remove(2).close();
+            assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.UNSET);
+            assertThat(flags.setFlag(flag)).isTrue();
+            assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.SET);
+
+            members.remove(1).close();
+            assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.UNKNOWN);
+            members.remove(0).close();
+            startMembers(0, 1, 2);
+            await().atMost(TIMEOUT).until(() -> flags.createFlag().getIncarnationsCount() == 3);
+            assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.UNKNOWN);
         }
     }
 

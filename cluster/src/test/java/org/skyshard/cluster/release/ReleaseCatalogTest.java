@@ -31,6 +31,8 @@ import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.LeaseRecord;
+import org.skyshard.cluster.proto.PendingSwitch;
+import org.skyshard.cluster.proto.QuorumFlag;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -156,7 +158,9 @@ class ReleaseCatalogTest {
     }
 
     @Test
-    void publishWaitsForExpiryOfSilentLeaseBeforeItMarksTheCatalog() {
+    void publishTakesEffectOnlyAfterTheExpiryOfASilentLease() {
+        loadRelease("dr0");
+        catalog.publishRelease("dr0");
         loadRelease("dr1");
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
         String leasePath = LeaseTable.LEASES_PATH + "/paused";
@@ -164,11 +168,10 @@ class ReleaseCatalogTest {
                 leasePath,
                 LeaseRecord.newBuilder().setDurationMillis(1500).build().toByteArray()));
         CompletableFuture<Void> publication = CompletableFuture.runAsync(() -> catalog.publishRelease("dr1"));
-        CatalogStore store = new CatalogStore(metadata);
         while (!publication.isDone()) {
-            boolean marked = store.readCatalog().catalog().getSwitchId() != 0;
-            assertThat(marked && metadata.getValue(leasePath).isPresent())
-                    .as("marked while the silent lease is valid")
+            boolean visible = getCurrentName(otherCatalog).equals("dr1");
+            assertThat(visible && metadata.getValue(leasePath).isPresent())
+                    .as("visible while the silent lease is valid")
                     .isFalse();
         }
         publication.join();
@@ -176,11 +179,18 @@ class ReleaseCatalogTest {
     }
 
     @Test
-    void removesTheMarkOfACrashedPublish() {
+    void completesTheSwitchOfACrashedPublish() {
+        loadRelease("dr1");
         CatalogStore store = new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore());
-        store.updateCatalog(snapshot ->
-                List.of(snapshot.createUpdate(snapshot.catalog().toBuilder().setSwitchId(1))));
-        await().atMost(TIMEOUT).until(() -> store.readCatalog().catalog().getSwitchId() == 0);
+        // No running member can confirm that this flag is unset, so queries wait for the switch.
+        store.updateCatalog(snapshot -> List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
+                .setPendingSwitch(PendingSwitch.newBuilder()
+                        .setFlag(QuorumFlag.newBuilder().setId(1))
+                        .setReleaseName("dr1")
+                        .setState("PUBLISHED")
+                        .setCurrentName("dr1")))));
+        await().atMost(TIMEOUT).until(() -> !store.readCatalog().catalog().hasPendingSwitch());
+        assertThat(getCurrentName(otherCatalog)).isEqualTo("dr1");
     }
 
     @Test

@@ -69,9 +69,8 @@ class ReleaseCrashTest {
         GROUP_INDEX("runPhase", 8),
         WRITE_INDEX("runPhase", 9),
         STAGE("stageRelease", 1),
-        CHECK_LEASES("publishRelease", 1),
-        BEGIN_PUBLISH("publishRelease", 2),
-        COMMIT_PUBLISH("publishRelease", 3),
+        BEGIN_PUBLISH("publishRelease", 1),
+        COMMIT_PUBLISH("publishRelease", 2),
         BEGIN_DROP("dropRelease", 1),
         COMMIT_DROP("dropRelease", 2);
 
