@@ -85,6 +85,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private Connection createConnection(Target target) {
         Metadata headers = new Metadata();
         headers.put(RpcServer.TARGET_NODE_KEY, target.nodeId());
+        headers.put(RpcServer.LANE_KEY, target.lane().name());
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials);
         if (target.lane() == Lane.INTERACTIVE) {
             builder.eventLoopGroup(interactiveEventLoops).channelType(NioSocketChannel.class);

@@ -1,9 +1,11 @@
 package org.skyshard.cluster.rpc;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
@@ -33,12 +35,22 @@ public final class RpcServer implements AutoCloseable {
     static final Metadata.Key<String> TARGET_NODE_KEY =
             Metadata.Key.of("skyshard-node", Metadata.ASCII_STRING_MARSHALLER);
 
+    static final Metadata.Key<String> LANE_KEY = Metadata.Key.of("skyshard-lane", Metadata.ASCII_STRING_MARSHALLER);
+
     static final int MAX_METADATA_BYTES = 256 << 10;
+
+    /** A service with a method that never blocks. Its calls in {@link Lane#INTERACTIVE} run on the network thread, ahead of queued bulk calls. */
+    public interface InteractiveService {
+        MethodDescriptor<?, ?> getNonBlockingMethod();
+    }
 
     private final MutableHandlerRegistry registry = new MutableHandlerRegistry();
     private final Set<String> diskBoundServices = ConcurrentHashMap.newKeySet();
     private final ExecutorService diskExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("rpc-disk-", 0).factory());
+    private final Set<String> nonBlockingMethods = ConcurrentHashMap.newKeySet();
+    private final Executor virtualExecutor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("rpc-server").factory());
     private final Server server;
 
     /** Starts listening; port 0 selects a free port. */
@@ -50,9 +62,8 @@ public final class RpcServer implements AutoCloseable {
                             credentials == null
                                     ? InsecureServerCredentials.create()
                                     : credentials.createServerCredentials())
-                    .executor(Executors.newThreadPerTaskExecutor(
-                            Thread.ofVirtual().name("rpc-server").factory()))
-                    .callExecutor(new DiskExecutorSupplier())
+                    .directExecutor()
+                    .callExecutor(new CallExecutorSupplier())
                     .fallbackHandlerRegistry(registry)
                     .intercept(new TargetNodeCheck(nodeId))
                     .maxInboundMessageSize(RpcChannels.MAX_MESSAGE_BYTES)
@@ -74,6 +85,9 @@ public final class RpcServer implements AutoCloseable {
 
     /** Mounts a service whose methods run on virtual threads. */
     public void addService(BindableService service) {
+        if (service instanceof InteractiveService interactive) {
+            nonBlockingMethods.add(interactive.getNonBlockingMethod().getFullMethodName());
+        }
         registry.addService(service);
     }
 
@@ -99,10 +113,16 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    private final class DiskExecutorSupplier implements ServerCallExecutorSupplier {
+    private final class CallExecutorSupplier implements ServerCallExecutorSupplier {
         @Override
-        public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
-            return diskBoundServices.contains(call.getMethodDescriptor().getServiceName()) ? diskExecutor : null;
+        public <Q, R> Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+            if (nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName())
+                    && Lane.INTERACTIVE.name().equals(headers.get(LANE_KEY))) {
+                return MoreExecutors.directExecutor();
+            }
+            return diskBoundServices.contains(call.getMethodDescriptor().getServiceName())
+                    ? diskExecutor
+                    : virtualExecutor;
         }
     }
 

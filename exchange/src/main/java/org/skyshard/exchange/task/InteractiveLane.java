@@ -3,8 +3,6 @@ package org.skyshard.exchange.task;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -29,24 +27,11 @@ final class InteractiveLane implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
 
-    /** Ends a pooled thread of lowered priority, which an unprivileged process cannot raise again. */
-    private static final class ThreadRetirement extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
     private final int coreCount;
     private final Duration queueTimeout;
     private final AdmissionQueue slots;
     private final AtomicInteger costlyTaskCount = new AtomicInteger();
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .daemon()
-            .name("interactive-", 0)
-            .uncaughtExceptionHandler((thread, failure) -> {
-                if (!(failure instanceof ThreadRetirement)) {
-                    thread.getThreadGroup().uncaughtException(thread, failure);
-                }
-            })
-            .factory());
+    private final InteractiveThreads threads = new InteractiveThreads();
 
     InteractiveLane(int coreCount, Duration queueTimeout) {
         this.coreCount = coreCount;
@@ -60,16 +45,18 @@ final class InteractiveLane implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + queueTimeout.toNanos();
         slots.enqueue(
                 user,
-                ticket -> threads.execute(() -> {
+                ticket -> threads.submitWork(() -> {
                     try (ticket) {
                         if (System.nanoTime() - deadlineNanos > 0) {
                             refusal.accept(new SkyshardException(
                                     ErrorCode.RESOURCE_EXHAUSTED,
                                     "the cluster is overloaded: an interactive task was queued for over "
                                             + queueTimeout.toMillis() + " ms; send the query again later"));
-                        } else {
-                            new Execution(ticket).runWork(work);
+                            return true;
                         }
+                        Execution execution = new Execution(ticket);
+                        execution.runWork(work);
+                        return !execution.costly;
                     }
                 }));
     }
@@ -94,7 +81,7 @@ final class InteractiveLane implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        threads.close();
     }
 
     static long getCpuNanos() {
@@ -118,9 +105,6 @@ final class InteractiveLane implements AutoCloseable {
             } finally {
                 costlyTaskCount.addAndGet(costly ? -1 : 0);
             }
-            if (costly) {
-                throw new ThreadRetirement();
-            }
         }
 
         boolean hasOverrun() {
@@ -128,7 +112,7 @@ final class InteractiveLane implements AutoCloseable {
             if (cpuNanos > SLOT_CPU_NANOS && !costly) {
                 costly = true;
                 costlyTaskCount.incrementAndGet();
-                // In this order, since the next task may start a thread, which inherits the priority.
+
                 ticket.close();
                 ExecutionThreads.lowerPriority();
             }

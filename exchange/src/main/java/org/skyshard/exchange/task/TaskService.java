@@ -1,10 +1,12 @@
 package org.skyshard.exchange.task;
 
+import io.grpc.MethodDescriptor;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -15,7 +17,7 @@ import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 
 /** The RPC interface of a {@link TaskExecutor}. */
-public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
+public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase implements RpcServer.InteractiveService {
     private final TaskExecutor executor;
     private volatile boolean closed;
 
@@ -29,6 +31,11 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase {
      */
     public void suppressEvents() {
         closed = true;
+    }
+
+    @Override
+    public MethodDescriptor<?, ?> getNonBlockingMethod() {
+        return TaskServiceGrpc.getExecuteTaskMethod();
     }
 
     /** Events are queued without flow control: the request's inline limit bounds their size. */
