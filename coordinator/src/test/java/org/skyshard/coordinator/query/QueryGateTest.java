@@ -26,13 +26,19 @@ class QueryGateTest {
     @Test
     void refusesOnlyTheExcessOfTheFloodingUser() {
         QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> true, this::waitForProcessor, refusalCount);
-        submitQueries(gate, 100);
-        await().until(() -> refusalCount.sum() > 50);
+        submitQueries(gate, 3);
+        await().until(() -> admittedCount.sum() == 3);
+        // One at a time, since simultaneous arrivals may exceed the limit.
+        for (int index = 0; index < 5; index++) {
+            Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
+            await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+        }
         assertRefused(gate);
         var _ = threads.submit(() -> gate.awaitTurn("other"));
         await().until(() -> admittedCount.sum() == 4);
         finishQueries();
-        assertThat(admittedCount.sum()).isGreaterThanOrEqualTo(8).isEqualTo(102 - refusalCount.sum());
+        await().until(() -> admittedCount.sum() == 9);
+        assertThat(refusalCount.sum()).isEqualTo(1);
     }
 
     @Test

@@ -59,6 +59,7 @@ public final class TaskExecutor implements AutoCloseable {
     private final int unitThreadCount;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
     private final InteractiveLane interactiveLane;
+    private final ScanStarter scanStarter;
     private final ExecutorService stageThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
     private final BackgroundTask heartbeats = new BackgroundTask(
@@ -93,6 +94,7 @@ public final class TaskExecutor implements AutoCloseable {
         this.scopeExpiry =
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
         this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
+        this.scanStarter = new ScanStarter(coreCount, stageThreads);
         heartbeats.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
@@ -126,6 +128,8 @@ public final class TaskExecutor implements AutoCloseable {
                 task.fail(refusal);
                 task.finish(false);
             });
+        } else if (task.getStage().getKind() == Stage.Kind.CHUNKS && !request.hasMaintenance()) {
+            scanStarter.submitStart(request.getUser(), work);
         } else {
             stageThreads.execute(work);
         }

@@ -52,6 +52,15 @@ final class RowCopy implements TableData {
         return new RecordReader(columnIndex);
     }
 
+    @Override
+    public ColumnReader reopenColumn(int columnIndex, ColumnReader detachedReader) {
+        RecordReader reader = new RecordReader(columnIndex);
+        if (detachedReader instanceof RecordReader previous) {
+            reader.floats = previous.floats;
+        }
+        return reader;
+    }
+
     /** Returns the range's records, of which {@code rows[0, count)} are loaded, or all if {@code rows} is null. */
     private synchronized @Nullable RowRecord[] loadRecords(
             int firstRow, int rowCount, int @Nullable [] rows, int count) {
