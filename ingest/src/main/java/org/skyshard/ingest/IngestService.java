@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.RemoteFiles;
@@ -31,6 +33,7 @@ import org.skyshard.ingest.proto.Retention;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.proto.UnitSet;
+import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.ingest.shuffle.ShuffleReader;
 import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.ingest.unit.LoadPhase;
@@ -64,13 +67,15 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     /** By release. */
     private final Map<String, Set<String>> liveWorkerIds = new ConcurrentHashMap<>();
 
+    /** {@code hasIdlePriority} must be true if it is for scans, which a load would otherwise starve. */
     public IngestService(
             NodeConfiguration configuration,
             NodeInfo localNode,
             Counters counters,
             RpcChannels channels,
             FileStore fileStore,
-            RemoteFiles remoteFiles) {
+            RemoteFiles remoteFiles,
+            boolean hasIdlePriority) {
         this.localNode = localNode;
         this.channels = channels;
         long memoryBytes = configuration.memoryBytes();
@@ -78,8 +83,11 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         store = new UnitStore(fileStore);
         runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, (long)
                 (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
+        Function<String, ThreadFactory> createFactory =
+                hasIdlePriority ? ExecutionThreads::createIdleFactory : ExecutionThreads::createBulkFactory;
+        ParquetFormat.setDecoderThreadFactory(createFactory.apply("parquet-decoder"));
         // Half of these threads wait for the disk or for their turn to compute.
-        units = new RunningUnits(runner, ExecutionThreads.createBulkPool("ingest", 2 * threadCount));
+        units = new RunningUnits(runner, ExecutionThreads.createPool(createFactory.apply("ingest"), 2 * threadCount));
         diskExecutor = ExecutionThreads.createBulkPool("ingest-disk", threadCount + 4);
         retention = new UnitRetention(fileStore, release -> {
             phases.remove(release);

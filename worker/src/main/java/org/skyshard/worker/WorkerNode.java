@@ -81,7 +81,8 @@ public final class WorkerNode implements AutoCloseable {
                 runtime.getCounters(),
                 runtime.getChannels(),
                 runtime.getFileStore(),
-                runtime.getRemoteFiles());
+                runtime.getRemoteFiles(),
+                settings.idlePriority());
     }
 
     private void runChunkTask(RunningTask task, Fragment fragment) {

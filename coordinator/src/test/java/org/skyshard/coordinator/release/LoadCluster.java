@@ -86,7 +86,8 @@ final class LoadCluster implements AutoCloseable {
                 runtime.getCounters(),
                 runtime.getChannels(),
                 runtime.getFileStore(),
-                runtime.getRemoteFiles());
+                runtime.getRemoteFiles(),
+                false);
         runtime.getServer().addService(() -> ServerInterceptors.intercept(service, new UnitInterceptor(id)));
         runtime.registerNode();
         workers.put(id, new Worker(runtime, service));

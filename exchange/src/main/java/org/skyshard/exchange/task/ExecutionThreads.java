@@ -30,8 +30,13 @@ public final class ExecutionThreads {
 
     /** Returns a pool of up to {@code threadCount} bulk threads, which end when they are idle. */
     public static ExecutorService createBulkPool(String name, int threadCount) {
+        return createPool(createBulkFactory(name), threadCount);
+    }
+
+    /** Returns a pool of up to {@code threadCount} threads, which end when they are idle. */
+    public static ExecutorService createPool(ThreadFactory factory, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount, threadCount, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), createBulkFactory(name));
+                threadCount, threadCount, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -30,7 +32,7 @@ import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
-final class ParquetFormat implements TableFormat {
+public final class ParquetFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
     private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
@@ -48,6 +50,11 @@ final class ParquetFormat implements TableFormat {
     }
 
     private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
+
+    /** Applies to the decoder threads of this process that start from now on. */
+    public static void setDecoderThreadFactory(ThreadFactory factory) {
+        ((ThreadPoolExecutor) DECODER_POOL.executor()).setThreadFactory(factory);
+    }
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {

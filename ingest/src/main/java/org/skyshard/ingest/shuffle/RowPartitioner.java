@@ -12,7 +12,6 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.BlockCodec;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.ExecutionContext;
@@ -104,14 +103,9 @@ public final class RowPartitioner implements AutoCloseable {
     }
 
     private void readBucket(UnitFile file, int bucket) throws IOException {
-        for (int slot = UnitFile.getFirstSlot(bucket); slot != 0; ) {
-            UnitFile.Entry entry = file.readEntry(slot);
-            if (entry.length() > 0) {
-                Batch rows = BlockCodec.decode(file.readData(entry));
-                bufferRows(rows, ((IntColumn) rows.getColumn(columnCount)).values(), this::writeBuffer);
-            }
-            slot = entry.nextSlot();
-        }
+        file.readPartition(
+                bucket,
+                rows -> bufferRows(rows, ((IntColumn) rows.getColumn(columnCount)).values(), this::writeBuffer));
     }
 
     private void bufferRows(Batch rows, int[] rowPartitions, Runnable flush) {

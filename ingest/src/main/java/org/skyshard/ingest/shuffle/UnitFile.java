@@ -7,9 +7,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BlockCodec;
 import org.skyshard.ingest.proto.UnitResult;
 
 /**
@@ -18,7 +21,7 @@ import org.skyshard.ingest.proto.UnitResult;
  * block thus costs two reads and no index in memory. An entry's checksum also covers its slot and the format version.
  * Damage is an IOException.
  */
-final class UnitFile implements AutoCloseable {
+public final class UnitFile implements AutoCloseable {
     /** {@code length} is 0 for an empty partition, and {@code nextSlot} is 0 for a partition's last block. */
     record Entry(long offset, int length, int checksum, int nextSlot) {
         static final Entry EMPTY = new Entry(0, 0, 0, 0);
@@ -40,7 +43,7 @@ final class UnitFile implements AutoCloseable {
     private final FileChannel channel;
     private final long sizeBytes;
 
-    UnitFile(Path path) throws IOException {
+    public UnitFile(Path path) throws IOException {
         channel = DiskFiles.openChannel(path, IoClass.LOAD, StandardOpenOption.READ);
         sizeBytes = channel.size();
     }
@@ -75,6 +78,17 @@ final class UnitFile implements AutoCloseable {
             throw new IOException("checksum mismatch at offset " + entry.offset());
         }
         return bytes;
+    }
+
+    /** Passes a partition's blocks to the consumer in the order in which they were written. */
+    public void readPartition(int partition, Consumer<Batch> consumer) throws IOException {
+        for (int slot = getFirstSlot(partition); slot != 0; ) {
+            Entry entry = readEntry(slot);
+            if (entry.length() > 0) {
+                consumer.accept(BlockCodec.decode(readData(entry)));
+            }
+            slot = entry.nextSlot();
+        }
     }
 
     @Override

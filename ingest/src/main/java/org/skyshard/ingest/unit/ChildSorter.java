@@ -1,106 +1,161 @@
 package org.skyshard.ingest.unit;
 
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.ExecutionContext;
-import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.shuffle.RowPartitioner;
+import org.skyshard.ingest.shuffle.UnitFile;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
 
 /**
- * Orders a chunk's child rows by their parent's row, keeping the input order of each parent's children. Rows that fit in
- * memory take a counting sort, and are moved one column at a time, which stays in the cache. Others go to a {@link
- * StableSorter}. For one thread.
+ * Orders a chunk's child rows by their parent's row, keeping the input order of each parent's children. A large chunk is
+ * spilled by range of parents, and each range is sorted by itself. For one thread.
  */
 final class ChildSorter implements AutoCloseable {
-    private static final int VECTOR_OVERHEAD_BYTES = 48;
+    /** The collector copies the rows in memory during its pauses, which delay lookups (journal/load-latency.md). */
+    private static final long MAXIMUM_PENDING_BYTES = 96 << 20;
 
-    /** {@code columns} is emptied as the rows are moved. */
-    private record Block(int unit, int rowCount, Deque<ColumnVector> columns, IntColumn parentRows) {}
+    /** A range of a 3 GB chunk then has 12 MB. */
+    private static final int MAXIMUM_RANGE_COUNT = 256;
 
     private final TableSchema table;
-    private final StableSorter externalSorter;
-    private final MemoryReservation memory;
-    private final Deque<Block> blocks = new ArrayDeque<>();
-    private long byteCount;
-    private boolean isExternal;
+    private final int columnCount;
+    private final int parentCount;
+    private final int rangeWidth;
+    private final long pendingLimitBytes;
+    private final ExecutionContext context;
+    private final Closer closer = Closer.create();
 
-    ChildSorter(TableSchema table, ExecutionContext context) {
+    /** These rows and the spilled ones have two more columns: the parent's row and the input unit. */
+    private final Queue<Batch> pendingRows = new ArrayDeque<>();
+
+    private long pendingBytes;
+    private @Nullable Spill spill;
+    private ChildRangeSorter rangeSorter;
+
+    ChildSorter(TableSchema table, int parentCount, ExecutionContext context) {
         this.table = table;
-        externalSorter = new StableSorter(table, DataType.INTEGER, context);
-        memory = new MemoryReservation(context.getMemory());
+        this.parentCount = parentCount;
+        this.context = context;
+        columnCount = table.columns().size();
+        rangeWidth = Math.ceilDiv(parentCount, MAXIMUM_RANGE_COUNT);
+        pendingLimitBytes = Math.min(MAXIMUM_PENDING_BYTES, context.getMemory().getLimitBytes() * 2 / 5);
+        rangeSorter = new ChildRangeSorter(table, context);
+        closer.register(() -> rangeSorter.close());
     }
 
     /** Retains the arguments. Each input unit's rows must be added in order. */
     void add(int unit, Batch rows, IntColumn parentRows) {
-        blocks.add(new Block(unit, rows.rowCount(), new ArrayDeque<>(rows.columns()), parentRows));
-        byteCount += Batches.getByteSize(rows)
-                + 2L * Integer.BYTES * rows.rowCount()
-                + (long) VECTOR_OVERHEAD_BYTES * rows.columns().size();
-        isExternal = isExternal || !memory.tryResize(byteCount);
-        if (isExternal) {
-            memory.close();
-            for (Block block; (block = blocks.poll()) != null; ) {
-                externalSorter.add(
-                        block.unit(), new Batch(block.rowCount(), List.copyOf(block.columns())), block.parentRows());
+        int[] units = new int[rows.rowCount()];
+        Arrays.fill(units, unit);
+        List<ColumnVector> columns = new ArrayList<>(rows.columns());
+        columns.addAll(List.of(parentRows, new IntColumn(units, null)));
+        Batch keyedRows = new Batch(rows.rowCount(), columns);
+        pendingRows.add(keyedRows);
+        pendingBytes += Batches.getByteSize(keyedRows);
+        if (pendingBytes > pendingLimitBytes) {
+            spill = spill == null ? new Spill() : spill;
+            while (!pendingRows.isEmpty()) {
+                spill.writeRows(pendingRows.remove());
             }
         }
     }
 
     /** {@code offsets} has each parent's first row in the result, and then the row count. */
     BatchSource finish(int[] offsets) {
-        if (isExternal) {
-            return externalSorter.finish(_ -> {});
+        if (spill != null) {
+            return spill.openSortedRows(offsets);
         }
-        List<Block> orderedBlocks =
-                blocks.stream().sorted(Comparator.comparingInt(Block::unit)).toList();
-        int[] nextRows = offsets.clone();
-        int[] order = new int[offsets[offsets.length - 1]];
-        int inputRow = 0;
-        for (Block block : orderedBlocks) {
-            for (int row = 0; row < block.rowCount(); row++) {
-                order[nextRows[block.parentRows().values()[row]]++] = inputRow++;
-            }
+        while (!pendingRows.isEmpty()) {
+            addToRange(pendingRows.remove());
         }
-        Deque<Batch> batches = new ArrayDeque<>();
-        for (int first = 0; first < order.length; first += Batch.TARGET_ROW_COUNT) {
-            batches.add(new Batch(Math.min(Batch.TARGET_ROW_COUNT, order.length - first), new ArrayList<>()));
-        }
-        Map<DataType, ColumnBuilder> builders = new EnumMap<>(DataType.class);
-        for (ColumnSchema column : table.columns()) {
-            ColumnBuilder builder = column.type() == DataType.VARCHAR
-                    ? ColumnBuilder.create(column.type()) // The result shares its dictionary.
-                    : builders.computeIfAbsent(column.type(), ColumnBuilder::create);
-            builder.clear();
-            builder.reserve(order.length);
-            orderedBlocks.forEach(block -> builder.appendRange(block.columns().remove(), 0, block.rowCount()));
-            ColumnVector values = builder.getVector();
-            int first = 0;
-            for (Batch batch : batches) {
-                batch.columns().add(Vectors.gather(values, order, first, batch.rowCount(), null));
-                first += batch.rowCount();
-            }
-        }
-        blocks.clear();
-        return batches::poll;
+        return rangeSorter.finish(offsets, 0, parentCount);
     }
 
     @Override
     public void close() {
-        memory.close();
-        externalSorter.close();
+        try {
+            closer.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addToRange(Batch rows) {
+        rangeSorter.add(
+                ((IntColumn) rows.getColumn(columnCount + 1)).values(),
+                new Batch(rows.rowCount(), rows.columns().subList(0, columnCount)),
+                (IntColumn) rows.getColumn(columnCount));
+    }
+
+    /** A file with one partition for each range of parents. */
+    private final class Spill {
+        private final Path path = context.createSpillFile();
+        private final int rangeCount = Math.ceilDiv(parentCount, rangeWidth);
+        private final UnitFileWriter writer = new UnitFileWriter(path, rangeCount);
+        private final RowPartitioner partitioner;
+        private BatchSource sortedRange = () -> null;
+        private int nextRange;
+
+        Spill() {
+            List<DataType> types = new ArrayList<>(ColumnTypes.getTypes(table.columns()));
+            types.addAll(List.of(DataType.INTEGER, DataType.INTEGER));
+            partitioner = new RowPartitioner(types, Long.MAX_VALUE, pendingLimitBytes / 3, writer, context);
+            closer.register(() -> Files.delete(path));
+            closer.register(writer::close);
+            closer.register(partitioner::close);
+        }
+
+        void writeRows(Batch rows) {
+            int[] parentRows = ((IntColumn) rows.getColumn(columnCount)).values();
+            int[] ranges = new int[rows.rowCount()];
+            Arrays.setAll(ranges, row -> parentRows[row] / rangeWidth);
+            partitioner.addRows(rows, ranges);
+        }
+
+        BatchSource openSortedRows(int[] offsets) {
+            try {
+                partitioner.finish();
+                writer.finish(UnitResult.getDefaultInstance());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return () -> {
+                Batch batch;
+                while ((batch = sortedRange.readBatch()) == null && nextRange < rangeCount) {
+                    sortedRange = sortRange(nextRange++, offsets);
+                }
+                return batch;
+            };
+        }
+
+        private BatchSource sortRange(int range, int[] offsets) {
+            rangeSorter.close();
+            rangeSorter = new ChildRangeSorter(table, context);
+            try (UnitFile file = new UnitFile(path)) {
+                file.readPartition(range, ChildSorter.this::addToRange);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return rangeSorter.finish(offsets, range * rangeWidth, Math.min(parentCount, (range + 1) * rangeWidth));
+        }
     }
 }

@@ -87,7 +87,7 @@ final class ChunkAssembler {
         TableSchema schema = phase.getTable(child);
         int[] offsets = new int[parents.getSize() + 1];
         IndexEntryWriter ownIndex = new IndexEntryWriter(output, child, chunk);
-        try (ChildSorter children = new ChildSorter(schema, context);
+        try (ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
             phase.readTablePartition(Phase.ROUTE_ROWS, child, chunk, (unit, rows) -> {

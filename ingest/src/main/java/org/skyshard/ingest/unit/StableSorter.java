@@ -1,9 +1,10 @@
 package org.skyshard.ingest.unit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.IntUnaryOperator;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -32,15 +33,15 @@ final class StableSorter implements AutoCloseable {
 
     /**  Each input unit's rows must be added in order. */
     void add(int unit, Batch rows, ColumnVector keys) {
-        List<ColumnVector> columns = new ArrayList<>(rows.columns());
-        long firstSequence = (long) unit << Integer.SIZE | rowCount;
+        add(_ -> unit, rows, keys);
+    }
+
+    void add(IntUnaryOperator getUnit, Batch rows, ColumnVector keys) {
+        long[] sequences = new long[rows.rowCount()];
+        Arrays.setAll(sequences, row -> (long) getUnit.applyAsInt(row) << Integer.SIZE | rowCount + row);
         rowCount += rows.rowCount();
-        columns.addAll(List.of(
-                keys,
-                new LongColumn(
-                        LongStream.range(firstSequence, firstSequence + rows.rowCount())
-                                .toArray(),
-                        null)));
+        List<ColumnVector> columns = new ArrayList<>(rows.columns());
+        columns.addAll(List.of(keys, new LongColumn(sequences, null)));
         sorter.add(new PlainRowBatch(new Batch(rows.rowCount(), columns)));
     }
 

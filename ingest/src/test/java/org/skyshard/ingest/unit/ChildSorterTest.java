@@ -27,9 +27,9 @@ import org.skyshard.storage.release.TableEntries;
 class ChildSorterTest {
     private static final int PARENT_COUNT = 300;
 
-    /** The limits give a sort that spills at once, one that overflows midway, and one in memory. */
+    /** The limits give ranges that exceed the memory, a spill that starts midway, and a sort in memory. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 100_000, 1 << 30})
+    @ValueSource(longs = {0, 500_000, 1 << 30})
     void ordersByParentAndThenByInput(long memoryBytes, @TempDir Path directory) throws IOException {
         List<ColumnSchema> columns = List.of(
                 new ColumnSchema("parent", DataType.INTEGER),
@@ -44,7 +44,7 @@ class ChildSorterTest {
         int[] offsets = new int[PARENT_COUNT + 1];
         try (UnitResources resources =
                         new UnitResources(new MemoryBudget(memoryBytes, null), new LocalFileStore(directory, 0));
-                ChildSorter sorter = new ChildSorter(table, resources)) {
+                ChildSorter sorter = new ChildSorter(table, PARENT_COUNT, resources)) {
             for (int block : new int[] {4, 5, 0, 1, 8, 9, 2, 3, 6, 7}) {
                 List<List<Object>> values = IntStream.range(1000 * block, 1000 * block + 1000)
                         .mapToObj(serial -> Arrays.<Object>asList(
