@@ -26,7 +26,7 @@ from launcher import run_benchmark
 from peer_timing import PeerTimer
 from peers import Peer
 from run_files import (CLASSES, MIX, Catalog, Record, add_common_arguments, connect_duckdb, find_catalog, find_difference,
-                       read_records, spell_files)
+                       list_result_files, read_records, spell_files)
 from trino_peer import TrinoPeer
 from verify_answers import check_scan, create_views
 
@@ -77,9 +77,9 @@ def list_differences(scans: list[Record], result_directory: Path, skyshard_direc
     with duckdb.connect() as connection:
         for scan in scans:
             result, expected = (directory / f"{scan['index']}.parquet" for directory in (result_directory, skyshard_directory))
-            parts = [str(part) for part in (result, *result.glob("[!.]*")) if part.is_file() and part.stat().st_size > 0]
+            parts = list_result_files(result)
             if parts:
-                difference = find_difference(connection, spell_files(parts), spell_files([str(expected)]), ordered=False,
+                difference = find_difference(connection, spell_files(parts), spell_files(list_result_files(expected)), ordered=False,
                                              relative_tolerance=SINGLE_PRECISION_TOLERANCE)
             else:
                 difference = "no rows" if scan["row_count"] > 0 else None

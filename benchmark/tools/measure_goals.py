@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from goals import cached, disk_bound, loading, skew
+from goals import cached, disk_bound, downloads, loading, skew
 from goals.session import Session
 from launcher import LAUNCHER
 
@@ -19,6 +19,7 @@ MEASUREMENTS: dict[str, Callable[[Session], None]] = {
     "concurrency": cached.measure_concurrency,
     "costly-query": cached.measure_costly_query,
     "extraction": cached.measure_extraction,
+    "downloads": downloads.measure_downloads,
     "lookups": cached.measure_lookups,
     "small-worker": cached.measure_small_worker,
     "disk-bound": disk_bound.measure_shared_scans,

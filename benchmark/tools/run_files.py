@@ -60,6 +60,11 @@ def spell_files(files: Sequence[str]) -> str:
     return f"read_parquet([{', '.join(map(quote_text, files))}], hive_partitioning = false)"
 
 
+def list_result_files(result_path: Path) -> list[str]:
+    """Return the result's file, or the parts in its directory in the order of their rows."""
+    return [str(path) for path in (result_path, *sorted(result_path.glob("[!.]*"))) if path.is_file() and path.stat().st_size > 0]
+
+
 def connect_duckdb(database: str, arguments: argparse.Namespace, temporary_directory: Path) -> duckdb.DuckDBPyConnection:
     config: Record = {"memory_limit": f"{arguments.memory_gb}GB", "temp_directory": str(temporary_directory)}
     connection = duckdb.connect(database, config=config | ({"threads": arguments.threads} if arguments.threads else {}))

@@ -12,7 +12,7 @@ import duckdb
 
 from dialects import DUCKDB, spell_healpix_column, translate_query
 from run_files import (Catalog, Record, add_common_arguments, connect_duckdb, describe_columns, find_catalog,
-                       find_difference, has_outer_order, quote_text, read_records, select_one_per_template, spell_files,
+                       find_difference, has_outer_order, quote_text, list_result_files, read_records, select_one_per_template, spell_files,
                        spell_widened)
 
 CELLS_PER_DEGREE = 10
@@ -63,7 +63,7 @@ def check_scan(connection: duckdb.DuckDBPyConnection, scan: Record, run_director
     if not math.isfinite(float(scan["seconds"])):
         return "the scan failed"
     compute_expected(connection, scan["sql"])
-    result_file = spell_files([str(run_directory / "results" / f"{scan['index']}.parquet")])
+    result_file = spell_files(list_result_files(run_directory / "results" / f"{scan['index']}.parquet"))
     return find_difference(connection, result_file, "expected", has_outer_order(scan["sql"]))
 
 

@@ -29,11 +29,11 @@ class Session:
     def run_command(self, *words: object) -> str:
         return run_command(*words, launcher=self.arguments.launcher)
 
-    def start_cluster(self, directory: Path, *options: str) -> None:
+    def start_cluster(self, directory: Path, *options: str, coordinator_count: int = 1) -> None:
         if self.running != (directory, options):
             self.stop_cluster()
             self.running, self.is_warm = (directory, options), False
-            self.run_command("cluster", "start", "--dir", directory, "--port", self.arguments.port, "--coordinators=1",
+            self.run_command("cluster", "start", "--dir", directory, "--port", self.arguments.port, f"--coordinators={coordinator_count}",
                              "--metadata=1", *DEFAULT_OPTIONS, *(f"--set={each}" for each in self.arguments.set), *options)
 
     def stop_cluster(self) -> None:
@@ -57,10 +57,10 @@ class Session:
             self.is_warm = True
 
     @contextmanager
-    def start_temporary_cluster(self, *options: str) -> Iterator[Path]:
+    def start_temporary_cluster(self, *options: str, coordinator_count: int = 1) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(dir=self.arguments.directory) as temporary:
             try:
-                self.start_cluster(Path(temporary), *options)
+                self.start_cluster(Path(temporary), *options, coordinator_count=coordinator_count)
                 yield Path(temporary)
             finally:
                 self.stop_cluster()

@@ -1,8 +1,12 @@
 package org.skyshard.benchmark;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.FileLayout;
@@ -23,7 +27,18 @@ final class ResultDigest {
 
     private ResultDigest() {}
 
-    static long computeDigest(Path resultFile) {
+    /** {@code resultPath} is a file, or a directory of parts. */
+    static long computeDigest(Path resultPath) {
+        try (Stream<Path> paths = Files.walk(resultPath)) {
+            return paths.filter(Files::isRegularFile)
+                    .mapToLong(ResultDigest::computeFileDigest)
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long computeFileDigest(Path resultFile) {
         TableFile file = new TableFile(resultFile, resultFile.toString());
         FileLayout layout = TableFiles.inspect(file);
         ResultDigest digest = new ResultDigest();

@@ -8,20 +8,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
 
-/** Runs a list of scans as asynchronous jobs in a closed loop, and downloads each result as Parquet. */
+/** Runs a list of scans as asynchronous jobs in a closed loop, and downloads each result as Parquet: a large one in parts, through all coordinators. */
 record ScanRunner(Coordinators coordinators, Problems problems) {
     /** Long enough for another coordinator to take over a crashed one's jobs. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final long MAXIMUM_SINGLE_FILE_ROW_COUNT = 250_000;
+    private static final int PART_CONNECTION_COUNT = 4;
 
     /** {@code seconds} runs from submission to the last byte of the result, and is infinite for a failed scan. */
     record Completion(Scan scan, double seconds, long rowCount, long endNanos) {
@@ -30,7 +37,8 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
         }
     }
 
-    static Path getResultFile(Path directory, Scan scan) {
+    /** Returns the path of the result's file, or of the directory of its parts. */
+    static Path getResultPath(Path directory, Scan scan) {
         return directory.resolve(scan.index() + ".parquet");
     }
 
@@ -54,16 +62,16 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
     }
 
     Completion runScan(Scan scan, Path resultDirectory) {
-        Path resultFile = getResultFile(resultDirectory, scan);
+        Path resultPath = getResultPath(resultDirectory, scan);
         long startNanos = System.nanoTime();
         try {
             String jobId = coordinators.sendRequest(
                     RETRY_TIMEOUT, client -> client.submitJob(new TapQuery(scan.sql(), "parquet")));
-            coordinators
-                    .sendRequest(RETRY_TIMEOUT, client -> client.waitForJob(jobId))
-                    .checkCompleted();
-            long rowCount =
-                    coordinators.sendRequest(RETRY_TIMEOUT, client -> downloadResult(client, jobId, resultFile));
+            JobSummary job = coordinators.sendRequest(RETRY_TIMEOUT, client -> client.waitForJob(jobId));
+            job.checkCompleted();
+            long rowCount = job.rowCount() > MAXIMUM_SINGLE_FILE_ROW_COUNT
+                    ? downloadParts(jobId, resultPath)
+                    : downloadFile(client -> client.openResult(jobId), resultPath);
             long endNanos = System.nanoTime();
             deleteJob(jobId);
             return new Completion(scan, (endNanos - startNanos) / 1e9, rowCount, endNanos);
@@ -73,8 +81,34 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
         }
     }
 
-    private static long downloadResult(TapClient client, String jobId, Path file) {
-        try (TapResult result = client.openResult(jobId)) {
+    private long downloadParts(String jobId, Path directory) {
+        String json = coordinators.sendRequest(RETRY_TIMEOUT, client -> client.getPartListJson(jobId, "parquet"));
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                PART_CONNECTION_COUNT,
+                Thread.ofPlatform().name("download-", 0).daemon().factory())) {
+            List<Callable<Long>> downloads = new ArrayList<>();
+            for (ResultPartList.Part part :
+                    RunFiles.MAPPER.readValue(json, ResultPartList.class).parts()) {
+                downloads.add(() -> downloadFile(
+                        client -> client.openResultPart(jobId, part.name(), "parquet", Duration.ZERO),
+                        directory.resolve(part.name())));
+            }
+            long rowCount = 0;
+            for (Future<Long> download : threads.invokeAll(downloads)) {
+                rowCount += download.get();
+            }
+            return rowCount;
+        } catch (IOException | InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private long downloadFile(Function<TapClient, TapResult> openResult, Path file) {
+        return coordinators.sendRequest(RETRY_TIMEOUT, client -> saveResult(openResult.apply(client), file));
+    }
+
+    private static long saveResult(TapResult result, Path file) {
+        try (result) {
             Files.createDirectories(file.getParent());
             Files.copy(result.body(), file, StandardCopyOption.REPLACE_EXISTING);
             return result.rowCount();

@@ -180,9 +180,9 @@ public final class SurveyDay {
                 .filter(Completion::hasSucceeded)
                 .map(Completion::scan)
                 .forEach(scan -> {
-                    if (ResultDigest.computeDigest(ScanRunner.getResultFile(files.getResultDirectory(), scan))
+                    if (ResultDigest.computeDigest(ScanRunner.getResultPath(files.getResultDirectory(), scan))
                             != ResultDigest.computeDigest(
-                                    ScanRunner.getResultFile(files.getTemporaryDirectory(), scan))) {
+                                    ScanRunner.getResultPath(files.getTemporaryDirectory(), scan))) {
                         problems.recordWrongAnswer("scan " + scan.index() + " differs from its run alone", scan.sql());
                     }
                 });
