@@ -2,7 +2,6 @@ package org.skyshard.worker;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -41,8 +40,7 @@ public final class WorkerNode implements AutoCloseable {
                 runtime.getFileStore(),
                 runtime.getWorkerReleases());
         long heapBytes = configuration.memoryBytes();
-        boolean local =
-                new InetSocketAddress(configuration.bindHost(), 0).getAddress().isLoopbackAddress();
+
         int diskCount = runtime.getFileStore().getDiskCount();
         long bufferBytes = Math.min(heapBytes / 4, diskCount * (128L << 20) + heapBytes / 16);
         ConvoySettings settings = new ConvoySettings(
@@ -57,10 +55,7 @@ public final class WorkerNode implements AutoCloseable {
                                 .findValue(NodeSettings.SCAN_READ_AHEAD)
                                 .orElse(bufferBytes)),
                 configuration.settings().getValue(NodeSettings.SCAN_SHARING),
-                configuration
-                        .settings()
-                        .findValue(NodeSettings.SCAN_IDLE_PRIORITY)
-                        .orElse(!local));
+                configuration.settings().getValue(NodeSettings.SCAN_IDLE_PRIORITY));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);

@@ -5,8 +5,8 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
-import org.skyshard.cluster.setting.Settings;
 
 /**
  * Returns the heap of an idle node to the operating system; a busy node's heap never shrinks ({@link JvmOptions}). The
@@ -28,8 +28,12 @@ final class IdleHeapReleaser implements AutoCloseable {
 
     private Duration idleDuration = Duration.ZERO;
 
-    IdleHeapReleaser(Settings settings) {
-        idleTimeout = settings.getValue(NodeSettings.MEMORY_IDLE_TIMEOUT);
+    /** A node with a machine of its own keeps its heap between users' sessions. */
+    IdleHeapReleaser(NodeConfiguration configuration) {
+        idleTimeout = configuration
+                .settings()
+                .findValue(NodeSettings.MEMORY_IDLE_TIMEOUT)
+                .orElse(configuration.isLocal() ? Duration.ofMinutes(2) : Duration.ofHours(12));
         timer.start();
     }
 

@@ -73,8 +73,7 @@ public final class NodeCommand {
                     components.accept(coordinator);
                     coordinator.start();
                     components.accept(TapServer.start(runtime, coordinator));
-                    components.accept(
-                            new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    components.accept(new IdleHeapReleaser(runtime.getConfiguration()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                 });
@@ -92,15 +91,14 @@ public final class NodeCommand {
                     worker.start();
                     IdleHeapReleaser.releaseHeap();
                     components.accept(new HeapPreToucher());
-                    components.accept(
-                            new IdleHeapReleaser(runtime.getConfiguration().settings()));
+                    components.accept(new IdleHeapReleaser(runtime.getConfiguration()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                     components.accept(ExecutorWarmUp.startWarmUp(
                             runtime.getConfiguration(),
                             runtime.getCounters(),
                             runtime.getFileStore(),
-                            IdleHeapReleaser::releaseHeap));
+                            runtime.getConfiguration().isLocal() ? IdleHeapReleaser::releaseHeap : () -> {}));
                 });
     }
 }

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.Map;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 
 class IdleHeapReleaserTest {
     @Test
     void ignoresPeriodicMaintenanceButNotQueries() {
-        IdleHeapReleaser releaser = new IdleHeapReleaser(new Settings(Map.of()));
+        IdleHeapReleaser releaser = new IdleHeapReleaser(
+                NodeConfiguration.createLocal("worker", NodeRole.WORKER, Path.of(""), "", Settings.EMPTY));
         releaser.close();
         // The timeout is 24 checks. Maintenance allocates 10 MB at every sixth, and a scan 1 GB at check 60.
         IntStream releaseChecks = IntStream.rangeClosed(1, 100)

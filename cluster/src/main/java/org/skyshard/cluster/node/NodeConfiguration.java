@@ -1,5 +1,6 @@
 package org.skyshard.cluster.node;
 
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,11 @@ public record NodeConfiguration(
         if (coreCount < 1) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "core count must be positive, but is " + coreCount);
         }
+    }
+
+    /** Returns whether the node is bound to loopback, and so probably shares its machine with the rest of the cluster. */
+    public boolean isLocal() {
+        return new InetSocketAddress(bindHost, 0).getAddress().isLoopbackAddress();
     }
 
     /** Returns the configuration of a loopback node with 2 cores and 256 MiB that is its own failure domain. */

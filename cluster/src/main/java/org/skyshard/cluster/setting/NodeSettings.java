@@ -117,7 +117,7 @@ public final class NodeSettings {
             "memory.idle_timeout",
             ofDurations("1ms"),
             BOTH,
-            "2m",
+            "2m if bound to loopback, otherwise 12h",
             "How long a node is idle before it returns its heap to the operating system.");
     public static final Setting<Duration> METADATA_SESSION_TIMEOUT = defineSetting(
             "metadata.session_timeout",
@@ -239,12 +239,15 @@ public final class NodeSettings {
             WORKER,
             "none",
             "A limit on all scan reads, cached or not; 0 is none.");
+    // Gains up to one time slice for each lookup. Off, because a starved scan thread can hold a lock of the JVM for
+    // over a
+    // second (journal/interactive-lane.md). Turn it on only where other programs need the cores more than lookups do.
     public static final Setting<Boolean> SCAN_IDLE_PRIORITY = defineSetting(
             "scan.idle_priority",
             BOOLEAN,
             WORKER,
-            "true, unless bound to loopback",
-            "Lets any other thread preempt a scan thread at once (Linux). Set `false` if other busy processes share the machine.");
+            "false",
+            "Runs scan threads only on otherwise idle cores (Linux). Lookups can then stall behind them while other threads are busy.");
     public static final Setting<String> SCAN_MODE = defineSetting(
             "scan.mode",
             ofChoices("auto", "mapped", "buffered", "direct"),
@@ -277,7 +280,7 @@ public final class NodeSettings {
             "scan.warm_up",
             BOOLEAN,
             WORKER,
-            "true from 4 cores and 1 GB of heap",
+            "true from 1 GB of heap; if bound to loopback, also from 4 cores",
             "Compiles the executor in the background, once the worker holds or receives a release.");
     public static final Setting<Long> SCRUB_BYTES_PER_SECOND = defineSetting(
             "scrub.bytes_per_second",

@@ -24,9 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ExecutorWarmUp implements AutoCloseable {
     /**
-     * The default threshold of {@code scan.warm_up}. The warm-up takes about 30 s of processor time, which many small
-     * workers on one machine would spend at once, whether or not they later scan. Enable it for a small worker that has
-     * idle cores after its start.
+     * The default threshold of {@code scan.warm_up} in a local cluster. The warm-up takes about 30 s of processor time, which many small
+     * workers on one machine would spend at once, whether or not they later scan.
      */
     private static final int MIN_CORE_COUNT = 4;
 
@@ -54,7 +53,7 @@ public final class ExecutorWarmUp implements AutoCloseable {
     public static ExecutorWarmUp startWarmUp(
             NodeConfiguration configuration, Counters counters, FileStore fileStore, Runnable onCompletion) {
         ExecutorWarmUp warmUp = new ExecutorWarmUp(counters, fileStore, onCompletion);
-        boolean isEnabledByDefault = configuration.coreCount() >= MIN_CORE_COUNT
+        boolean isEnabledByDefault = (configuration.coreCount() >= MIN_CORE_COUNT || !configuration.isLocal())
                 && configuration.memoryBytes() >= MIN_HEAP_BYTES
                 && hasOptimizingCompiler();
         if (configuration.settings().findValue(NodeSettings.SCAN_WARM_UP).orElse(isEnabledByDefault)) {
