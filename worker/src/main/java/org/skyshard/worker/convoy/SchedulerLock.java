@@ -1,17 +1,22 @@
 package org.skyshard.worker.convoy;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * A lock for critical sections of a few microseconds that all scan threads enter. Waking a parked thread takes about 100
- * microseconds, and parked threads leave a lock's queue one at a time, so this lock spins first, and starts background
- * work only after it is released.
+ * A lock for critical sections of a few microseconds that all scan threads enter. A woken thread can wait milliseconds for a
+ * core, and parked threads leave the queue of a lock or condition one at a time. This lock therefore has no such queue: a thread
+ * spins and then polls. Background work and wake-ups start only after it is released. See journal/short-scans.md.
  */
 final class SchedulerLock {
     private static final long MAXIMUM_SPIN_NANOS = 50_000;
+
+    private static final long POLL_INTERVAL_NANOS = 100_000;
 
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Runnable> deferredActions = new ArrayList<>();
@@ -22,36 +27,22 @@ final class SchedulerLock {
         return acquisitionNanos;
     }
 
-    Condition createCondition() {
-        return lock.newCondition();
-    }
+    
 
     void acquire() {
         spinAndLock();
         acquisitionNanos = System.nanoTime();
     }
 
-    /** Releases the lock until a signal, or just to run the deferred actions if there are any. */
-    @SuppressWarnings("WaitNotInLoop")
-    void awaitChange(Condition condition) throws InterruptedException {
-        if (deferredActions.isEmpty()) {
-            condition.await();
-            acquisitionNanos = System.nanoTime();
-        } else {
-            release();
-            acquire();
-        }
-    }
-
     private void spinAndLock() {
         long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < MAXIMUM_SPIN_NANOS) {
-            if (!lock.isLocked() && lock.tryLock()) {
-                return;
+        while (lock.isLocked() && !lock.isHeldByCurrentThread() || !lock.tryLock()) {
+            if (System.nanoTime() - startNanos < MAXIMUM_SPIN_NANOS) {
+                Thread.onSpinWait();
+            } else {
+                LockSupport.parkNanos(POLL_INTERVAL_NANOS + (System.nanoTime() - startNanos) / 4);
             }
-            Thread.onSpinWait();
         }
-        lock.lock();
     }
 
     void release() {
@@ -72,6 +63,37 @@ final class SchedulerLock {
             action.run();
         } finally {
             release();
+        }
+    }
+
+    /** A set of threads that wait for work. Its methods require the lock. */
+    final class IdleThreads {
+        /** The thread that ran last is woken first, since its caches and compiled scans are the most recent. */
+        private final Deque<Thread> threads = new ArrayDeque<>();
+
+        /** Releases the lock until {@link #wakeThread} selects this thread, or until a spurious wake-up. */
+        void awaitWork() throws InterruptedException {
+            // A deferred action may park, which would consume a wake-up.
+            boolean parks = deferredActions.isEmpty();
+            if (parks) {
+                threads.push(Thread.currentThread());
+            }
+            release();
+            if (parks) {
+                LockSupport.park(this);
+            }
+            acquire();
+            threads.remove(Thread.currentThread());
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+        }
+
+        void wakeThread() {
+            Thread thread = threads.poll();
+            if (thread != null) {
+                runAfterRelease(() -> LockSupport.unpark(thread));
+            }
         }
     }
 }

@@ -33,8 +33,8 @@ final class StepDispatcher implements AutoCloseable {
     private final ThreadPoolExecutor diskThreads;
     private final ExecutorService scanThreads;
     private final SchedulerLock lock;
-    private final Condition workAvailable;
-    private final Condition expensiveWorkAvailable;
+    private final SchedulerLock.IdleThreads idleThreads;
+    private final SchedulerLock.IdleThreads idleExpensiveThreads;
     private final Queue<Runnable> urgentActions = new ArrayDeque<>();
     private boolean timerRunning;
 
@@ -58,8 +58,8 @@ final class StepDispatcher implements AutoCloseable {
                         ? ExecutionThreads.createIdleFactory("scan")
                         : ExecutionThreads.createBulkFactory("scan"));
         this.lock = lock;
-        workAvailable = lock.createCondition();
-        expensiveWorkAvailable = lock.createCondition();
+        idleThreads = lock.new IdleThreads();
+        idleExpensiveThreads = lock.new IdleThreads();
     }
 
     void startThreads() {
@@ -102,10 +102,10 @@ final class StepDispatcher implements AutoCloseable {
             runAfterRelease(() -> runLocked(work.performWork(-1)));
         }
         if (!urgentActions.isEmpty() || schedule.hasScanStep(false)) {
-            workAvailable.signal();
+            idleThreads.wakeThread();
         }
         if (schedule.hasScanStep(true)) {
-            expensiveWorkAvailable.signal();
+            idleExpensiveThreads.wakeThread();
         }
         long delayNanos = timerRunning ? 0 : schedule.getGatheringNanos();
         if (delayNanos > 0) {
@@ -139,7 +139,7 @@ final class StepDispatcher implements AutoCloseable {
                 if (work != null) {
                     return work;
                 }
-                lock.awaitChange(expensive ? expensiveWorkAvailable : workAvailable);
+                (expensive ? idleExpensiveThreads : idleThreads).awaitWork();
             }
         } finally {
             lock.release();
