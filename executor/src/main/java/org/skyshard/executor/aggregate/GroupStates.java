@@ -49,8 +49,9 @@ final class GroupStates {
     }
 
     /** See {@link CachedGroupTable#expectHashedKeys}. */
-    void expectHashedKeys(int count) {
-        table.expectHashedKeys(count);
+    void expectHashedKeys(GroupStates previous) {
+        table.expectHashedKeys(previous.table);
+        reserveGroups(previous.getGroupCount() + previous.getGroupCount() / 16);
     }
 
     /** Returns the number of rows added or merged. */
@@ -143,8 +144,12 @@ final class GroupStates {
     }
 
     private void reserveGroups() {
-        if (table.getGroupCount() > capacity) {
-            capacity = Math.max(table.getGroupCount(), capacity + capacity / 4);
+        reserveGroups(table.getGroupCount());
+    }
+
+    private void reserveGroups(int groupCount) {
+        if (groupCount > capacity) {
+            capacity = Math.max(groupCount, capacity + capacity / 4);
             for (Accumulator accumulator : accumulators) {
                 accumulator.resize(capacity);
             }

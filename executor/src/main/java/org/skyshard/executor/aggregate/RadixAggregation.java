@@ -73,8 +73,7 @@ final class RadixAggregation implements AutoCloseable {
             table.emitResults(downstream);
             if (level > 1 && states != null) {
                 // The next partition has about as many groups.
-                Objects.requireNonNull(table.getUnspilledStates())
-                        .expectHashedKeys(states.getGroupCount() + states.getGroupCount() / 16);
+                Objects.requireNonNull(table.getUnspilledStates()).expectHashedKeys(states);
             }
             return;
         }

@@ -79,10 +79,13 @@ public final class CachedGroupTable {
         reviewCache();
     }
 
-    /** Sizes an empty table for about {@code count} keys that were selected by hash, and so are too sparse to cache. */
-    public void expectHashedKeys(int count) {
-        table.reserveGroups(count);
-        groupCountAtLastAttempt = count;
+    /**
+     * Prepares an empty table for keys that were selected by hash, and so are too sparse to cache. It takes the arrays of {@code
+     * previous}, which becomes invalid.
+     */
+    public void expectHashedKeys(CachedGroupTable previous) {
+        table.takeArrays(previous.table);
+        groupCountAtLastAttempt = previous.getGroupCount();
 
         cacheBackoff = Integer.SIZE - 2;
     }

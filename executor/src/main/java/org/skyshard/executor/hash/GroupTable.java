@@ -1,5 +1,6 @@
 package org.skyshard.executor.hash;
 
+import com.google.common.math.IntMath;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
@@ -19,16 +20,22 @@ public final class GroupTable {
     private static final int COLLIDED = -2;
 
     private static final int INITIAL_SLOT_COUNT = 16;
-    /** A table below this size stays sparse: it fits the cache, where mispredicted probes are the main cost. */
-    private static final int SPARSE_SLOT_COUNT = 1 << 14;
+    /** A table below this size is at most an eighth full: it fits the cache, where mispredicted probes are the main cost. */
+    private static final int SPARSE_SLOT_COUNT = 1 << 17;
+
+    /** A table below this size is at most a quarter full, and a larger one half full. */
+    private static final int LARGE_SLOT_COUNT = 1 << 26;
 
     private final List<DataType> keyTypes;
     private final BytesInterner[] interners;
     private KeyEncoder encoder;
     /** Indexed by word, then by group. Flag words are empty until a key needs them. */
     private long[][] groupWords;
-    /** Pairs of a hash and a group ID plus one; an ID word of zero marks an empty slot. */
-    private long[] slots = new long[2 * INITIAL_SLOT_COUNT];
+    /**
+     * Of 2^k slots, each is 0 or has a group ID plus one in its low k bits. The top k bits of a hash select its first slot, and
+     * the next 32 - k are stored above the ID.
+     */
+    private int[] slots = new int[INITIAL_SLOT_COUNT];
 
     private boolean sparse = true;
     private int groupCapacity;
@@ -37,7 +44,7 @@ public final class GroupTable {
     /** The slots hold the groups below this. The others are added before the next insertion. */
     private int indexedCount;
 
-    /** The number of groups at which the slots are doubled. */
+    /** The number of groups at which the slots grow. */
     private int slotLimit;
 
     public GroupTable(List<DataType> keyTypes) {
@@ -70,17 +77,19 @@ public final class GroupTable {
         }
     }
 
-    /** Sizes an empty table for {@code count} groups, so that inserting them moves nothing. */
-    void reserveGroups(int count) {
-        int slotCount = Integer.highestOneBit(Math.max(count, INITIAL_SLOT_COUNT)) * 4;
-        slots = new long[2 * slotCount];
-        slotLimit = slotCount / 2;
-        groupCapacity = count;
+    /** Gives an empty table the arrays of one with the same key types, which becomes invalid. They are still in the cache. */
+    void takeArrays(GroupTable previous) {
+        slots = previous.slots;
+        Arrays.fill(slots, 0);
+        slotLimit = previous.slotLimit;
+        groupCapacity = previous.groupCapacity;
+        // Flag words must start as zeros.
+        System.arraycopy(previous.groupWords, 0, groupWords, 0, encoder.getValueWordCount());
     }
 
     /** Frees the slots, which the next {@link #insertRows} builds again. Until then a {@link Lookup} is invalid. */
     void releaseSlots() {
-        slots = new long[2 * INITIAL_SLOT_COUNT];
+        slots = new int[INITIAL_SLOT_COUNT];
         slotLimit = 0;
         indexedCount = 0;
     }
@@ -92,10 +101,13 @@ public final class GroupTable {
         long[][] words = encoder.getWords();
         long[] hashes = encoder.getHashes();
         probeFirstSlots(words, wordCount, hashes, count, groupIds);
-        for (int i = 0; i < count; i++) {
-            if (groupIds[i] < 0) {
-                int group = findGroup(words, wordCount, hashes[i], i);
-                groupIds[i] = group == ABSENT ? addGroup(words, wordCount, hashes[i], i) : group;
+        for (int start = 0; start < count; ) {
+            start = insertMisses(words, wordCount, hashes, start, count, groupIds);
+            if (start < count) {
+                reserveGroup(wordCount);
+                if (groupCount >= slotLimit) {
+                    growSlots();
+                }
             }
         }
     }
@@ -115,7 +127,7 @@ public final class GroupTable {
     }
 
     public long getRetainedBytes() {
-        long bytes = 8L * slots.length + 8L * groupCapacity * getStoredWordCount();
+        long bytes = 4L * slots.length + 8L * groupCapacity * getStoredWordCount();
         for (BytesInterner interner : interners) {
             bytes += interner == null ? 0 : interner.getRetainedBytes();
         }
@@ -159,18 +171,20 @@ public final class GroupTable {
      * loops have no dependent branch, so their cache misses overlap.
      */
     private void probeFirstSlots(long[][] words, int wordCount, long[] hashes, int count, int[] groupIds) {
-        long[] table = slots;
+        int[] table = slots;
         Prefetch.loadArray(table, count);
-        int mask = table.length - 2;
-        int shift = Long.numberOfLeadingZeros(mask);
+        int idBitCount = Integer.numberOfTrailingZeros(table.length);
+        int allResults = -1;
         for (int i = 0; i < count; i++) {
-            int slot = (int) (hashes[i] >>> shift) & mask;
-            int group = (int) table[slot + 1] - 1;
-            long difference = table[slot] ^ hashes[i];
-            int collidedMask = (int) ((difference | -difference) >> 63) & ~(group >> 31);
-            groupIds[i] = group & ~collidedMask | COLLIDED & collidedMask;
+            int hash = (int) (hashes[i] >>> Integer.SIZE);
+            int entry = table[hash >>> -idBitCount];
+            int idPlusOne = entry & table.length - 1;
+            int collidedMask = (-((entry ^ hash << idBitCount) >>> idBitCount) & -idPlusOne) >> 31;
+            int result = idPlusOne - 1 & ~collidedMask | COLLIDED & collidedMask;
+            groupIds[i] = result;
+            allResults &= result;
         }
-        for (int word = 1; word < wordCount && groupCount > 0; word++) {
+        for (int word = 0; word < wordCount && allResults >= 0; word++) {
             long[] probedWords = words[word];
             long[] storedWords = groupWords[word];
             for (int i = 0; i < count; i++) {
@@ -183,19 +197,64 @@ public final class GroupTable {
         }
     }
 
-    /** Equal hashes and equal other words imply an equal first word, because each step of the hash is a bijection. */
-    private int findGroup(long[][] words, int wordCount, long hash, int index) {
-        int mask = slots.length - 2;
-        for (int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask)) & mask; ; slot = slot + 2 & mask) {
-            int group = (int) slots[slot + 1] - 1;
-            if (group == ABSENT || (slots[slot] == hash && hasEqualWords(words, wordCount, index, group))) {
+    /**
+     * Finds or adds the groups of the keys from {@code start} on whose IDs are negative. Returns {@code count}, or the index of a
+     * new key for which the table must grow.
+     */
+    private int insertMisses(long[][] words, int wordCount, long[] hashes, int start, int count, int[] groupIds) {
+        int[] table = slots;
+        int mask = table.length - 1;
+        int idBitCount = Integer.numberOfTrailingZeros(table.length);
+        int limit = Math.min(slotLimit, groupCapacity);
+        // Without key columns the hashes stand in, so that the loop needs no test.
+        long[] firstWords = wordCount == 0 ? hashes : words[0];
+        long[] firstStoredWords = wordCount == 0 ? hashes : groupWords[0];
+        int nextGroup = groupCount;
+        int i = start;
+        for (; i < count; i++) {
+            if (groupIds[i] >= 0) {
+                continue;
+            }
+            int hash = (int) (hashes[i] >>> Integer.SIZE);
+            int slot = hash >>> -idBitCount;
+            int tag = hash << idBitCount;
+            int entry = table[slot];
+            while (entry != 0 && ((entry & ~mask) != tag || !hasEqualWords(words, wordCount, i, (entry & mask) - 1))) {
+                slot = slot + 1 & mask;
+                entry = table[slot];
+            }
+            if (entry == 0) {
+                if (nextGroup >= limit) {
+                    break;
+                }
+                firstStoredWords[nextGroup] = firstWords[i];
+                for (int word = 1; word < wordCount; word++) {
+                    groupWords[word][nextGroup] = words[word][i];
+                }
+                entry = tag | ++nextGroup;
+                table[slot] = entry;
+            }
+            groupIds[i] = (entry & mask) - 1;
+        }
+        groupCount = nextGroup;
+        indexedCount = nextGroup;
+        return i;
+    }
+
+    private int findGroup(long[][] words, int wordCount, int hash, int index) {
+        int mask = slots.length - 1;
+        int idBitCount = Integer.numberOfTrailingZeros(slots.length);
+        for (int slot = hash >>> -idBitCount; ; slot = slot + 1 & mask) {
+            int group = (slots[slot] & mask) - 1;
+            if (group == ABSENT
+                    || ((slots[slot] & ~mask) == hash << idBitCount && hasEqualWords(words, wordCount, index, group))) {
                 return group;
             }
         }
     }
 
     private boolean hasEqualWords(long[][] words, int wordCount, int index, int group) {
-        for (int word = 1; word < wordCount; word++) {
+        for (int word = 0; word < wordCount; word++) {
             if (words[word][index] != groupWords[word][group]) {
                 return false;
             }
@@ -203,16 +262,15 @@ public final class GroupTable {
         return true;
     }
 
-    private int addGroup(long[][] words, int wordCount, long hash, int index) {
-        indexGroup(hash);
-        return storeWords(words, wordCount, index);
-    }
-
-    private int storeWords(long[][] words, int wordCount, int index) {
+    private void reserveGroup(int wordCount) {
         if (groupCount == groupCapacity) {
             groupCapacity += groupCapacity / 2 + 2;
             resizeGroupWords(wordCount);
         }
+    }
+
+    private int storeWords(long[][] words, int wordCount, int index) {
+        reserveGroup(wordCount);
         for (int word = 0; word < wordCount; word++) {
             groupWords[word][groupCount] = words[word][index];
         }
@@ -220,30 +278,30 @@ public final class GroupTable {
     }
 
     private void indexGroups() {
-        while (indexedCount < groupCount) {
-            indexGroup(encoder.hashGroup(groupWords, indexedCount));
-        }
-    }
-
-    private void indexGroup(long hash) {
-        if (indexedCount == slotLimit) {
+        if (groupCount > slotLimit) {
             growSlots();
         }
-        storeSlot(hash, ++indexedCount);
+        int[] table = slots;
+        int idBitCount = Integer.numberOfTrailingZeros(table.length);
+        for (int group = indexedCount; group < groupCount; group++) {
+            int hash = (int) (encoder.hashGroup(groupWords, group) >>> Integer.SIZE);
+            int slot = hash >>> -idBitCount;
+            while (table[slot] != 0) {
+                slot = slot + 1 & table.length - 1;
+            }
+            table[slot] = hash << idBitCount | group + 1;
+        }
+        indexedCount = groupCount;
     }
 
+    /** Makes room for at least twice the groups. */
     private void growSlots() {
-        if (indexedCount > 0) {
-            long[] previousSlots = slots;
-            slots = new long[Math.multiplyExact(previousSlots.length, 2)];
-            for (int slot = 0; slot < previousSlots.length; slot += 2) {
-                if (previousSlots[slot + 1] != 0) {
-                    storeSlot(previousSlots[slot], previousSlots[slot + 1]);
-                }
-            }
-        }
-        int slotCount = slots.length / 2;
-        slotLimit = sparse && slotCount < SPARSE_SLOT_COUNT ? Math.max(slotCount / 8, 2 * indexedCount) : slotCount / 2;
+        slotLimit = IntMath.ceilingPowerOfTwo(Math.multiplyExact(2, Math.max(groupCount, 2)));
+        int slotsPerGroup =
+                sparse && slotLimit <= SPARSE_SLOT_COUNT / 8 ? 8 : slotLimit <= LARGE_SLOT_COUNT / 4 ? 4 : 2;
+        slots = new int[Math.multiplyExact(slotLimit, slotsPerGroup)];
+        indexedCount = 0;
+        indexGroups();
     }
 
     private void resizeGroupWords(int wordCount) {
@@ -252,16 +310,6 @@ public final class GroupTable {
                 groupWords[word] = Arrays.copyOf(groupWords[word], groupCapacity);
             }
         }
-    }
-
-    private void storeSlot(long hash, long idPlusOne) {
-        int mask = slots.length - 2;
-        int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask)) & mask;
-        while (slots[slot + 1] != 0) {
-            slot = slot + 2 & mask;
-        }
-        slots[slot] = hash;
-        slots[slot + 1] = idPlusOne;
     }
 
     /** Looks up keys without changing the table. Holds the buffers of one thread. */
@@ -285,7 +333,7 @@ public final class GroupTable {
             probeFirstSlots(words, wordCount, hashes, count, groupIds);
             for (int i = 0; i < count; i++) {
                 if (groupIds[i] == COLLIDED) {
-                    groupIds[i] = findGroup(words, wordCount, hashes[i], i);
+                    groupIds[i] = findGroup(words, wordCount, (int) (hashes[i] >>> Integer.SIZE), i);
                 }
             }
             // A table that stores no flag words has no key with a NULL flag.

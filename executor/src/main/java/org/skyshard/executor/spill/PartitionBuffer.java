@@ -40,7 +40,10 @@ public final class PartitionBuffer implements AutoCloseable {
 
     /** Adds row {@code rows[i]} to partition {@code partitions[i]}, for each i below {@code count}. */
     public void append(Batch batch, int[] rows, int[] partitions, int count) {
-        groupRows(rows, partitions, count);
+        if (groupedRows.length < count) {
+            groupedRows = new int[count];
+        }
+        groupRows(rows, partitions, count, ends, groupedRows);
         int start = 0;
         for (int partition = 0; partition < ends.length; partition++) {
             if (ends[partition] > start) {
@@ -73,10 +76,8 @@ public final class PartitionBuffer implements AutoCloseable {
         memory.close();
     }
 
-    private void groupRows(int[] rows, int[] partitions, int count) {
-        if (groupedRows.length < count) {
-            groupedRows = new int[count];
-        }
+    /** Writes the rows to {@code groupedRows} in order of their partitions, and the end of each partition to {@code ends}. */
+    static void groupRows(int[] rows, int[] partitions, int count, int[] ends, int[] groupedRows) {
         Arrays.fill(ends, 0);
         for (int index = 0; index < count; index++) {
             ends[partitions[index]]++;
