@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.executor.operator.ArrayLease;
 
 /** Translates dictionary codes to an interner's IDs, and caches the translation of the last dictionary. */
 final class DictionaryTranslator {
@@ -29,26 +30,43 @@ final class DictionaryTranslator {
         if (ids == null && (repeated || dictionary.size() <= 16L * count)) {
             ids = new int[dictionary.size() + 1];
             Arrays.fill(ids, UNTRANSLATED);
+            ids[0] = BytesColumn.NULL_CODE;
         }
         cachedIds = ids;
         int[] codes = column.codes();
-        for (int i = 0; i < count; i++) {
-            int code = codes[rows[i]];
-            int id = ids == null ? UNTRANSLATED : ids[code + 1];
-            if (id == UNTRANSLATED) {
-                id = translateCode(dictionary, code);
-                if (ids != null) {
-                    ids[code + 1] = id;
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] newCodes = lease.takeInts(count);
+            int newCount = listUntranslatedCodes(codes, rows, count, newCodes);
+            int[] newIds = lease.takeInts(newCount);
+            interner.translateEntries(dictionary, newCodes, newCount, inserting, newIds);
+            if (ids == null) {
+                for (int i = 0, next = 0; i < count; i++) {
+                    words[i] = codes[rows[i]] == BytesColumn.NULL_CODE ? BytesColumn.NULL_CODE : newIds[next++];
                 }
+                return;
             }
-            words[i] = id;
+            for (int i = 0; i < newCount; i++) {
+                ids[newCodes[i] + 1] = newIds[i];
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            words[i] = ids[codes[rows[i]] + 1];
         }
     }
 
-    private int translateCode(BytesDictionary dictionary, int code) {
-        if (code == BytesColumn.NULL_CODE) {
-            return code;
+    /** Returns their count. With a cache each code is listed once, and without one for each row that is not NULL. */
+    private int listUntranslatedCodes(int[] codes, int[] rows, int count, int[] newCodes) {
+        int[] ids = cachedIds;
+        int newCount = 0;
+        for (int i = 0; i < count; i++) {
+            int code = codes[rows[i]];
+            if (ids == null ? code != BytesColumn.NULL_CODE : ids[code + 1] == UNTRANSLATED) {
+                newCodes[newCount++] = code;
+                if (ids != null) {
+                    ids[code + 1] = BytesInterner.ABSENT;
+                }
+            }
         }
-        return inserting ? interner.internEntry(dictionary, code) : interner.findId(dictionary, code);
+        return newCount;
     }
 }

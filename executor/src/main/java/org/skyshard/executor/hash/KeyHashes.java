@@ -39,7 +39,7 @@ public final class KeyHashes {
         return (int) ((mixBits(hash + level * GOLDEN_RATIO) >>> 32) * partitionCount >>> 32);
     }
 
-    static long hashEntry(BytesDictionary dictionary, int code) {
+    private static long hashEntry(BytesDictionary dictionary, int code) {
         return Hashing.farmHashFingerprint64()
                 .hashBytes(dictionary.data(), dictionary.offsets()[code], dictionary.getLength(code))
                 .asLong();
@@ -134,7 +134,7 @@ public final class KeyHashes {
     }
 
     /** The SplitMix64 finalizer. */
-    private static long mixBits(long bits) {
+    static long mixBits(long bits) {
         long mixed = (bits ^ bits >>> 30) * 0xBF58476D1CE4E5B9L;
         mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
         return mixed ^ mixed >>> 31;

@@ -10,8 +10,8 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.plan.SortKey;
 
 /**
- * A stable in-memory sort. It radix-sorts the rows by the first key's 64-bit prefix, and then each run of ties by the
- * whole value (strings, mostly) or by the next key, so later keys are read only where they matter.
+ * A stable in-memory sort. It radix-sorts the rows by the first key's 64-bit prefix, and then each run of ties by a
+ * string's next eight bytes, by the whole value or by the next key, so later keys are read only where they matter.
  */
 public final class RowSorter {
     /** The working memory of a sort, for each row. */
@@ -19,6 +19,9 @@ public final class RowSorter {
 
     private static final int INSERTION_SORT_ROW_COUNT = 32;
     private static final int MAXIMUM_RADIX_BITS = 11;
+
+    /** Strings that agree in this many bytes are compared whole. */
+    private static final int MAXIMUM_PREFIX_BYTES = 64;
 
     private final Batch batch;
     private final List<SortKey> keys;
@@ -51,6 +54,11 @@ public final class RowSorter {
         SortKey key = keys.get(keyIndex);
         ColumnVector column = batch.getColumn(key.getColumn());
         SortWords.computePrefixes(column, key, rows, start, end, words);
+        sortByWords(keyIndex, column, Long.BYTES, start, end);
+    }
+
+    /** The words of strings end at {@code prefixBytes}, and their earlier bytes are equal. */
+    private void sortByWords(int keyIndex, ColumnVector column, int prefixBytes, int start, int end) {
         sortWords(start, end);
         for (int tieStart = start, tieEnd; tieStart < end; tieStart = tieEnd) {
             long prefix = words[tieStart];
@@ -61,11 +69,29 @@ public final class RowSorter {
             if (tieEnd - tieStart > 1) {
                 if (SortWords.isPrefixExact(column, prefix) || hasOneCode(column, tieStart, tieEnd)) {
                     sortByKey(keyIndex + 1, tieStart, tieEnd);
+                } else if (column instanceof BytesColumn strings
+                        && computeNextWords(keys.get(keyIndex), strings, prefixBytes, tieStart, tieEnd)) {
+                    sortByWords(keyIndex, column, prefixBytes + Long.BYTES, tieStart, tieEnd);
                 } else {
                     sortByValue(keyIndex, column, tieStart, tieEnd);
                 }
             }
         }
+    }
+
+    /** Returns false if the bytes after {@code prefixBytes} cannot order the rows: one is NULL, or none is longer. */
+    private boolean computeNextWords(SortKey key, BytesColumn strings, int prefixBytes, int start, int end) {
+        long inversion = key.getDescending() ? -1 : 0;
+        int maximumLength = 0;
+        for (int index = start; index < end && prefixBytes < MAXIMUM_PREFIX_BYTES; index++) {
+            int code = strings.codes()[rows[index]];
+            if (code == BytesColumn.NULL_CODE) {
+                return false;
+            }
+            words[index] = SortWords.encodeEntry(strings.dictionary(), code, prefixBytes) ^ inversion;
+            maximumLength = Math.max(maximumLength, strings.dictionary().getLength(code));
+        }
+        return maximumLength > prefixBytes;
     }
 
     private boolean hasOneCode(ColumnVector column, int start, int end) {

@@ -11,6 +11,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.hash.ByteWords;
 import org.skyshard.plan.SortKey;
 
 /**
@@ -94,12 +95,13 @@ public final class SortWords {
     }
 
     private static long encodeEntry(BytesDictionary dictionary, int code) {
-        int offset = dictionary.offsets()[code];
-        int length = Math.min(Long.BYTES, dictionary.getLength(code));
-        long word = 0;
-        for (int index = 0; index < length; index++) {
-            word |= (dictionary.data()[offset + index] & 0xFFL) << (56 - 8 * index);
-        }
-        return word ^ Long.MIN_VALUE;
+        return encodeEntry(dictionary, code, 0);
+    }
+
+    /** Returns the eight bytes from {@code byteOffset} on, padded with zeros, as an ascending word. */
+    static long encodeEntry(BytesDictionary dictionary, int code, int byteOffset) {
+        int[] offsets = dictionary.offsets();
+        int start = offsets[code] + Math.min(byteOffset, offsets[code + 1] - offsets[code]);
+        return Long.reverseBytes(ByteWords.readWord(dictionary.data(), start, offsets[code + 1])) ^ Long.MIN_VALUE;
     }
 }

@@ -1,5 +1,7 @@
 package org.skyshard.executor.sort;
 
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
@@ -60,20 +62,21 @@ final class TopNFilter {
     }
 
     /**
-     * Returns a prefix that the batch's first N rows, or its last N, do not exceed. The threshold alone rejects nothing
-     * if each batch precedes the previous one, as in a descending sort by the stored order.
+     * Returns a prefix that N of the batch's rows do not exceed: the greatest of the minima of N interleaved subsets. About N ln N
+     * random rows pass it, and N sorted ones. The threshold alone rejects nothing in the first batch, or if each batch precedes
+     * the previous one, as in a descending sort by the stored order.
      */
     private long findBatchLimit(long[] prefixes, int count) {
         if (rowLimit > count / 2) {
             return Long.MAX_VALUE;
         }
-        long firstMaximum = Long.MIN_VALUE;
-        long lastMaximum = Long.MIN_VALUE;
-        for (int index = 0; index < (int) rowLimit; index++) {
-            firstMaximum = Math.max(firstMaximum, prefixes[index]);
-            lastMaximum = Math.max(lastMaximum, prefixes[count - 1 - index]);
+        long[] minima = Arrays.copyOf(prefixes, (int) rowLimit);
+        for (int start = minima.length; start < count; start += minima.length) {
+            for (int index = 0, end = Math.min(minima.length, count - start); index < end; index++) {
+                minima[index] = Math.min(minima[index], prefixes[start + index]);
+            }
         }
-        return Math.min(firstMaximum, lastMaximum);
+        return Longs.max(minima);
     }
 
     private Selection filterExactly(
