@@ -91,6 +91,10 @@ class PlanShapeTest implements PlanningContext {
             Ch P | RankFilter by visit_id | SELECT mjd FROM detection QUALIFY ROW_NUMBER() OVER (PARTITION BY visit_id ORDER BY flux) <= 3
             C S C | Aggregate PARTIAL by band | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection
             C S Cr P P | with the unit index | SELECT NTILE(10) OVER (ORDER BY flux) FROM object
+            C S Cr P P | with the unit index | SELECT DENSE_RANK() OVER (ORDER BY flux) FROM object
+            C S Cr P P | UnionAll | SELECT ra - LAG(ra) OVER (ORDER BY ra) FROM object
+            C S Cr P P P | UnionAll | SELECT AVG(flux) OVER (ORDER BY ra ROWS BETWEEN 5 PRECEDING AND 5 FOLLOWING) FROM object
+            Ch P S Pr P | Sort | SELECT mjd FROM detection WHERE SIN(flux) > 0.9 ORDER BY flux
             C | ParentKeyJoin ANTI | SELECT o.ra FROM object o LEFT JOIN detection d USING (object_id) WHERE d.object_id IS NULL
             C | ParentKeyJoin LEFT | SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) FROM object o
             C | with overlap | SELECT b.object_id, COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 10 GROUP BY 1

@@ -1,5 +1,6 @@
 package org.skyshard.planner.logical;
 
+import com.google.common.collect.Lists;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.skyshard.common.schema.ColumnStatistics;
@@ -117,6 +118,11 @@ public final class Estimator {
             case Relation.Values values -> values.rows().size();
             case Relation.Filter(var input, var condition) ->
                 estimateRows(input) * estimateSelectivity(input, condition);
+            case Relation.Aggregate(Relation.Expand(var input, var projections), var keys, var _) ->
+                projections.stream()
+                        .mapToDouble(projection ->
+                                estimateGroups(input, Lists.transform(keys, key -> projection.getOrDefault(key, key))))
+                        .sum();
             case Relation.Aggregate aggregate -> estimateGroups(aggregate.input(), aggregate.keys());
             case Relation.Sort sort -> Math.min(estimateRows(sort.input()), (double) sort.limit());
             case Relation.Expand(var input, var projections) -> estimateRows(input) * projections.size();

@@ -1,10 +1,14 @@
 package org.skyshard.planner.physical;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.skyshard.plan.Expand;
 import org.skyshard.plan.Filter;
+import org.skyshard.plan.Join;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Project;
 import org.skyshard.plan.Scan;
@@ -95,6 +99,32 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
         }
         PlanNode.Builder parent = PlanNode.newBuilder().addInputs(merges ? node.getInputs(0) : node);
         return create(parent.setProject(project), outputs, distribution.project(assignments));
+    }
+
+    /** Returns an inner join in which NULL matches NULL. The right keys become unnamed columns. */
+    Fragment joinOnColumns(Fragment right, List<Column> keys) {
+        Join.Builder join = Join.newBuilder()
+                .addAllLeftKeys(getIndexes(keys))
+                .addAllRightKeys(right.getIndexes(keys))
+                .addAllNullsEqual(Collections.nCopies(keys.size(), true));
+        List<Column> outputs = new ArrayList<>(columns);
+        right.columns().forEach(column -> outputs.add(keys.contains(column) ? new Column(column.type()) : column));
+        return Fragment.create(createParent().addInputs(right.node()).setJoin(join), outputs, distribution);
+    }
+
+    /** Repeats each row for each of the projections, which have the same output columns. */
+    Fragment expandRows(List<Map<Column, Scalar>> projections) {
+        Expand.Builder message = Expand.newBuilder();
+        for (Map<Column, Scalar> projection : projections) {
+            message.addProjections(Project.newBuilder()
+                    .addAllExpressions(projection.values().stream()
+                            .map(value -> ExpressionCodec.encode(value, columns))
+                            .toList()));
+        }
+        return create(
+                createParent().setExpand(message),
+                List.copyOf(projections.getFirst().keySet()),
+                distribution.project(Map.of()));
     }
 
     Fragment select(List<Column> selected) {

@@ -2,6 +2,7 @@ package org.skyshard.planner.physical;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 
 /** Plans aggregates and windows: in place if each group is in one unit, otherwise after an exchange. */
@@ -60,13 +62,10 @@ final class GroupingPlanner {
         if (isLocal(aggregate.input(), inputs, keys)) {
             return aggregateInPlace(aggregate, inputs.getFirst());
         }
-        List<Column> stateColumns = new ArrayList<>(keys);
-        aggregate.calls().forEach((_, _) -> stateColumns.add(new Column(ValueType.BINARY)));
+
+        List<Column> stateColumns = Relations.concatenate(keys, createStateColumns(aggregate));
         double stateBytes = estimateStateBytes(aggregate, stateColumns);
-        boolean isPartitioned = !keys.isEmpty()
-                && (stateBytes > stages.getOptions().gatherBytes()
-                        || estimator.estimateRows(aggregate)
-                                > stages.getOptions().getSingleThreadRows());
+        boolean isPartitioned = needsPartitions(aggregate, stateBytes);
         Set<Column> rowColumns = new LinkedHashSet<>(keys);
         operands.forEach(operand -> rowColumns.add(operand instanceof Column column ? column : computed.get(operand)));
         double inputRows = estimator.estimateRows(aggregate.input());
@@ -85,16 +84,100 @@ final class GroupingPlanner {
             if (isPartitioned) {
                 partial.setPartialGroupLimit((long) (inputRows / stages.getCoreCount() / STATE_COST_IN_ROWS));
             }
-            Fragment states =
-                    Fragment.create(input.createParent().setAggregate(partial), stateColumns, input.distribution());
-            return states.isSingle() && !isPartitioned ? stages.materialize(states) : states;
+            return Fragment.create(input.createParent().setAggregate(partial), stateColumns, input.distribution());
         });
-        Fragment merged = isPartitioned
-                ? stages.partitionByHash(partials, keys, chooseMergePartitionCount(aggregate, exchangeBytes))
-                : stages.gather(partials);
-        Aggregate.Builder message = encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL)
-                .clearKeyColumns()
-                .addAllKeyColumns(merged.getIndexes(keys));
+        return mergeStates(
+                aggregate,
+                encodeAggregate(aggregate, inputs.getFirst(), Aggregate.Mode.FINAL),
+                partials,
+                isPartitioned ? chooseMergePartitionCount(aggregate, exchangeBytes) : 1);
+    }
+
+    /**
+     * Returns the aggregate by all keys of the grouping sets together, if it reduces their input enough that its states should
+     * be expanded instead of the rows; otherwise null.
+     */
+    Relation.@Nullable Aggregate findFinestGrouping(Relation.Aggregate aggregate) {
+        if (!(aggregate.input() instanceof Relation.Expand(var input, var projections))
+                || aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile())) {
+            return null;
+        }
+        Set<Column> keys = new LinkedHashSet<>();
+        Set<Map<Column, Aggregation>> callVariants = new HashSet<>();
+        for (Map<Column, Scalar> projection : projections) {
+            for (Column key : aggregate.keys()) {
+                if (projection.get(key) instanceof Column column) {
+                    keys.add(column);
+                } else if (!(projection.get(key) instanceof Constant)) {
+                    return null;
+                }
+            }
+            callVariants.add(Relations.mapValues(
+                    aggregate.calls(), call -> call.mapScalars(value -> Scalars.substitute(value, projection))));
+        }
+        Relation.Aggregate finest = new Relation.Aggregate(
+                input, List.copyOf(keys), callVariants.iterator().next());
+        double stateCost = estimator.estimateRows(finest) * stages.getCoreCount() * STATE_COST_IN_ROWS;
+        return callVariants.size() == 1
+                        && !keys.isEmpty()
+                        && stateCost * stages.getOptions().getScale() < estimator.estimateRows(input)
+                ? finest
+                : null;
+    }
+
+    /** {@code branches} are the input of {@code finest}, the result of {@link #findFinestGrouping}. */
+    Fragment planGroupingSets(Relation.Aggregate aggregate, Relation.Aggregate finest, List<Fragment> branches) {
+        List<Scalar> operands = new ArrayList<>();
+        finest.calls().values().forEach(call -> addOperands(call, operands));
+        List<Fragment> inputs = StagePlanner.mapBranches(branches, branch -> branch.compute(operands, computed));
+        List<Column> states = createStateColumns(finest);
+        List<Map<Column, Scalar>> projections = new ArrayList<>();
+        for (Map<Column, Scalar> rowProjection : ((Relation.Expand) aggregate.input()).projections()) {
+            projections.add(Relations.mapValues(
+                    Relations.createIdentity(Relations.concatenate(aggregate.keys(), states)),
+                    column -> rowProjection.getOrDefault(column, column)));
+        }
+        List<Fragment> partials = StagePlanner.mapBranches(
+                inputs,
+                input -> Fragment.create(
+                                input.createParent()
+                                        .setAggregate(encodeAggregate(finest, input, Aggregate.Mode.PARTIAL)),
+                                Relations.concatenate(finest.keys(), states),
+                                input.distribution())
+                        .expandRows(projections));
+        double stateBytes = estimateStateBytes(aggregate, partials.getFirst().columns());
+        return mergeStates(
+                aggregate,
+                encodeAggregate(finest, inputs.getFirst(), Aggregate.Mode.FINAL),
+                partials,
+                needsPartitions(aggregate, stateBytes) ? chooseMergePartitionCount(aggregate, stateBytes) : 1);
+    }
+
+    private static List<Column> createStateColumns(Relation.Aggregate aggregate) {
+        return aggregate.calls().keySet().stream()
+                .map(_ -> new Column(ValueType.BINARY))
+                .toList();
+    }
+
+    private boolean needsPartitions(Relation.Aggregate aggregate, double stateBytes) {
+        double groupCount = estimator.estimateRows(aggregate);
+        // Every scan thread sends a state for each group that it has seen.
+        double stateCount = Math.min(
+                groupCount * stages.getCoreCount(), estimator.estimateRows(aggregate.input()) / STATE_COST_IN_ROWS);
+        return !aggregate.keys().isEmpty()
+                && (stateBytes > stages.getOptions().gatherBytes()
+                        || Math.max(groupCount, groupCount < 2 * MINIMUM_GROUPS_PER_PARTITION ? 0 : stateCount)
+                                > stages.getOptions().getSingleThreadRows());
+    }
+
+    private Fragment mergeStates(
+            Relation.Aggregate aggregate, Aggregate.Builder message, List<Fragment> partials, int partitionCount) {
+        // A partial aggregate emits its states only at the end of its stage.
+        Fragment merged = partitionCount > 1
+                ? stages.partitionByHash(partials, aggregate.keys(), partitionCount)
+                : stages.gather(StagePlanner.mapBranches(
+                        partials, states -> states.isSingle() ? stages.materialize(states) : states));
+        message.clearKeyColumns().addAllKeyColumns(merged.getIndexes(aggregate.keys()));
         return Fragment.create(
                 merged.createParent().setAggregate(message), aggregate.getColumns(), merged.distribution());
     }
@@ -104,15 +187,20 @@ final class GroupingPlanner {
             return evaluateWindow(window, branches.getFirst());
         }
         List<Fragment> inputs = branches;
-        RangeRanking ranking = new RangeRanking(estimator, stages, this);
+
         if (limit != null
                 && !window.order().isEmpty()
                 && limit.maximumRank() > 0
                 && limit.maximumRank() <= MAXIMUM_RANKED_ROWS) {
             inputs = StagePlanner.mapBranches(
                     branches, branch -> filterByRank(window, (int) limit.maximumRank(), branch));
-        } else if (ranking.isApplicable(window)) {
-            return ranking.planWindow(window, branches);
+        } else if (WindowRanges.isProfitable(window, estimator, stages)) {
+            if (RangeRanking.supportsCalls(window)) {
+                return new RangeRanking(estimator, stages, this).planWindow(window, branches);
+            }
+            if (RangeOverlaps.supportsCalls(window)) {
+                return new RangeOverlaps(estimator, stages, this).planWindow(window, branches);
+            }
         }
         if (limit != null
                 && estimator.estimateGroups(window.input(), window.partition()) * (double) limit.maximumRank()

@@ -2,17 +2,12 @@ package org.skyshard.planner.physical;
 
 import static org.skyshard.planner.scalar.Scalars.apply;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Function;
-import org.skyshard.plan.Join;
-import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.ValueType;
-import org.skyshard.plan.Values;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Estimator;
@@ -26,17 +21,12 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 
 /**
- * Computes the ranks of a few large window partitions on many cores. The rows are exchanged by ranges of the partition and
- * order keys, which keeps peers together. One stage counts each partition's rows in each range; another ranks the rows
+ * Computes the ranks of a few large window partitions on many cores. One stage counts each partition's rows, or its peer
+ * groups for DENSE_RANK, in each of the {@link WindowRanges}; another ranks the rows
  * within their range, and adds the count of the preceding ranges.
  */
 final class RangeRanking {
     private static final Constant ONE = Constant.of(1L);
-
-    /** Sizes ranges at about 100,000 rows, which are sorted within the cache and evaluated without a spill file. */
-    private static final double BYTES_PER_ROW = 640;
-
-    private static final double MINIMUM_ROW_COUNT = 500_000;
 
     private final Estimator estimator;
     private final StageGraph stages;
@@ -50,31 +40,31 @@ final class RangeRanking {
         this.grouping = grouping;
     }
 
-    boolean isApplicable(Relation.Window window) {
-        return !window.order().isEmpty()
-                && estimator.estimateRows(window.input())
-                        > MINIMUM_ROW_COUNT * stages.getOptions().getScale()
-                && window.calls().values().stream()
+    static boolean supportsCalls(Relation.Window window) {
+        return isDense(window)
+                || window.calls().values().stream()
                         .allMatch(call -> switch (call.template().getKind()) {
                             case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST -> true;
-                            default -> false;
-                        })
-                && 2
-                                * estimator.estimateGroups(window.input(), window.partition())
-                                * stages.getOptions().getScale()
-                        <= stages.getCoreCount();
+                            default -> isRunningCount(call);
+                        });
+    }
+
+    private static boolean isDense(Relation.Window window) {
+        return window.calls().values().stream()
+                .allMatch(call -> call.template().getKind() == WindowCall.Kind.DENSE_RANK);
+    }
+
+    private static boolean isRunningCount(WindowFunction call) {
+        WindowCall frame = call.template();
+        return Aggregation.COUNT_ROWS.equals(call.aggregation())
+                && frame.getStart().getKind() == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
+                && frame.getEnd().getKind() == WindowCall.Bound.Kind.CURRENT_ROW
+                && frame.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS;
     }
 
     Fragment planWindow(Relation.Window window, List<Fragment> branches) {
-        List<Column> keys = window.partition().stream().distinct().toList();
-        List<Ordering> order = Relations.concatenate(
-                keys.stream().map(Ordering::createAscending).toList(), window.order());
-        Fragment ranges = new SortPlanner(estimator, stages)
-                .partitionByRange(
-                        window.input(),
-                        order,
-                        branches,
-                        stages.choosePartitionCount(BYTES_PER_ROW * estimator.estimateRows(window.input())));
+        WindowRanges ranges = WindowRanges.exchangeRows(window, branches, Integer.MAX_VALUE, estimator, stages);
+        List<Column> keys = ranges.keys();
         Map<Column, WindowFunction> localCalls = new LinkedHashMap<>();
         Map<Column, Scalar> results = Relations.createIdentity(window.input().getColumns());
         window.calls().forEach((column, call) -> {
@@ -86,30 +76,31 @@ final class RangeRanking {
                         case CUME_DIST ->
                             new WindowFunction(
                                     WindowFunction.createDefaultFrame().build(), List.of(), Aggregation.COUNT_ROWS);
+                        case DENSE_RANK, AGGREGATE -> call;
                         default -> WindowFunction.createRanking(WindowCall.Kind.RANK);
                     });
             results.put(column, computeResult(call.template(), apply(Function.ADD, localRank, precedingCount)));
         });
-        Fragment ranked =
-                grouping.evaluateWindow(new Relation.Window(window.input(), keys, window.order(), localCalls), ranges);
-        Fragment offsets = planOffsets(window.input(), keys, ranges);
-        return joinOnColumns(ranked, offsets, keys).project(results);
+        Fragment ranked = grouping.evaluateWindow(
+                new Relation.Window(window.input(), keys, window.order(), localCalls), ranges.rows());
+        return ranked.joinOnColumns(planOffsets(window, ranges), keys).project(results);
     }
 
     /** Returns, for the current range, each partition's keys with {@link #precedingCount} and {@link #totalCount}. */
-    private Fragment planOffsets(Relation input, List<Column> keys, Fragment ranges) {
+    private Fragment planOffsets(Relation.Window window, WindowRanges ranges) {
+        Relation input = window.input();
+        List<Column> keys = ranges.keys();
         Column unit = new Column(ValueType.BIGINT);
         Column count = new Column(ValueType.BIGINT);
         Column runningCount = new Column(ValueType.BIGINT);
-        Fragment unitIndex = Fragment.create(
-                PlanNode.newBuilder()
-                        .setValues(Values.newBuilder()
-                                .addRows(Values.Row.getDefaultInstance())
-                                .setUnitIndex(true)),
-                List.of(unit),
-                ranges.distribution());
+        Fragment unitIndex = ranges.createIndex(unit);
+        List<Column> peerKeys =
+                ranges.order().stream().map(Ordering::column).distinct().toList();
+        Fragment countedRows = isDense(window)
+                ? grouping.aggregateInPlace(new Relation.Aggregate(input, peerKeys, Map.of()), ranges.rows())
+                : ranges.rows();
         Fragment rangeCounts = grouping.aggregateInPlace(
-                new Relation.Aggregate(input, keys, Map.of(count, Aggregation.COUNT_ROWS)), ranges);
+                new Relation.Aggregate(input, keys, Map.of(count, Aggregation.COUNT_ROWS)), countedRows);
         Aggregation sum = Aggregation.of(AggregateFunction.SUM, ValueType.BIGINT, count);
         Map<Column, WindowFunction> sums = new LinkedHashMap<>();
         sums.put(
@@ -129,20 +120,9 @@ final class RangeRanking {
         assignments.put(precedingCount, apply(Function.SUBTRACT, runningCount, count));
         Fragment offsets = grouping.evaluateWindow(
                         new Relation.Window(input, keys, List.of(Ordering.createAscending(unit)), sums),
-                        stages.materialize(joinOnColumns(rangeCounts, unitIndex, List.of())))
+                        stages.materialize(rangeCounts.joinOnColumns(unitIndex, List.of())))
                 .project(assignments);
-        return joinOnColumns(unitIndex, offsets, List.of(unit));
-    }
-
-    /** Returns an inner join in which NULL matches NULL. The right keys become unnamed columns. */
-    private static Fragment joinOnColumns(Fragment left, Fragment right, List<Column> keys) {
-        Join.Builder join = Join.newBuilder()
-                .addAllLeftKeys(left.getIndexes(keys))
-                .addAllRightKeys(right.getIndexes(keys))
-                .addAllNullsEqual(Collections.nCopies(keys.size(), true));
-        List<Column> columns = new ArrayList<>(left.columns());
-        right.columns().forEach(column -> columns.add(keys.contains(column) ? new Column(column.type()) : column));
-        return Fragment.create(left.createParent().addInputs(right.node()).setJoin(join), columns, left.distribution());
+        return unitIndex.joinOnColumns(offsets, List.of(unit));
     }
 
     private Scalar computeResult(WindowCall call, Scalar rank) {

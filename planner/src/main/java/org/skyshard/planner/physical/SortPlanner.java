@@ -20,6 +20,9 @@ import org.skyshard.planner.scalar.Scalar;
 final class SortPlanner {
     private static final int SAMPLE_ROWS_PER_PARTITION = 200;
 
+    /** A worker with more rows probably reads them from disk, where a second pass costs more than exchanging half of them. */
+    private static final double CACHED_ROWS_PER_WORKER = 5e7;
+
     private final Estimator estimator;
     private final StageGraph stages;
 
@@ -36,8 +39,13 @@ final class SortPlanner {
     Fragment planSort(Relation.Sort sort, List<Fragment> branches) {
         double inputRows = estimator.estimateRows(sort.input());
         double rowBytes = Estimator.estimateRowBytes(sort.getColumns());
-        boolean isSmall = Math.min(inputRows, (double) sort.getEndRow()) * rowBytes
-                <= stages.getOptions().gatherBytes();
+        double sortedRows = Math.min(inputRows, (double) sort.getEndRow());
+        // A filter or GROUP BY often keeps far fewer rows than estimated, and ranges would then only add stages.
+        boolean isSmall = sortedRows * rowBytes <= stages.getOptions().gatherBytes()
+                && (sortedRows <= 2 * stages.getOptions().getSingleThreadRows()
+                        || Relations.contains(
+                                sort.input(),
+                                node -> !(node instanceof Relation.Scan || node instanceof Relation.Project)));
         if (isSmall || sort.order().isEmpty() || branches.stream().allMatch(Fragment::isSingle)) {
             return sortInOneUnit(branches, sort.order(), sort.limit(), sort.offset());
         }
@@ -54,8 +62,25 @@ final class SortPlanner {
         Set<Column> columns = new HashSet<>();
         List<Ordering> order =
                 keys.stream().filter(key -> columns.add(key.column())).toList();
+        List<Fragment> sources = prefersOnePass(input, branches)
+                ? List.of(stages.partitionByHash(
+                        branches, order.stream().map(Ordering::column).toList(), partitionCount))
+                : branches;
         return stages.partitionByRange(
-                branches, order, sampleKeys(input, order, branches, partitionCount), partitionCount);
+                sources, order, sampleKeys(input, order, sources, partitionCount), partitionCount);
+    }
+
+    /** Returns true if the input should be stored by one more exchange, instead of being scanned again after the sample. */
+    private boolean prefersOnePass(Relation input, List<Fragment> branches) {
+        double minimumScannedRows = Math.max(
+                2 * estimator.estimateRows(input),
+                CACHED_ROWS_PER_WORKER
+                        * stages.getWorkerCount()
+                        * stages.getOptions().getScale());
+        return branches.stream().anyMatch(branch -> branch.distribution() instanceof Distribution.Chunked)
+                && Relations.contains(
+                        input,
+                        node -> node instanceof Relation.Scan && estimator.estimateRows(node) >= minimumScannedRows);
     }
 
     private Fragment sortInOneUnit(List<Fragment> branches, List<Ordering> order, long limit, long offset) {
@@ -91,7 +116,7 @@ final class SortPlanner {
                 .select(keys);
     }
 
-    private static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
+    static Fragment sortInPlace(Fragment input, List<Ordering> order, long limit, long offset) {
         PlanNode.Builder node = input.createParent();
         if (order.isEmpty()) {
             Limit.Builder message = Limit.newBuilder().setOffset(offset);

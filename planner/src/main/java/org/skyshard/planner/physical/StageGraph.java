@@ -190,7 +190,7 @@ final class StageGraph {
                 distribution);
     }
 
-    private static Fragment unite(List<Fragment> inputs, Distribution distribution) {
+    static Fragment unite(List<Fragment> inputs, Distribution distribution) {
         if (inputs.size() == 1) {
             return inputs.getFirst();
         }

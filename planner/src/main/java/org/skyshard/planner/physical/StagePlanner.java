@@ -10,9 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.plan.Expand;
 import org.skyshard.plan.PlanNode;
-import org.skyshard.plan.Project;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Values;
@@ -26,7 +24,6 @@ import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.ExpressionCodec;
-import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 
 /** Converts an optimized relation into stages, bottom-up. One instance plans one query. */
@@ -111,10 +108,8 @@ public final class StagePlanner {
                 yield mapBranches(plan(input, inputKeys), branch -> branch.project(assignments));
             }
             case Relation.Expand expand ->
-                mapBranches(plan(expand.input(), Set.of()), branch -> planExpand(expand, branch));
-            case Relation.Aggregate aggregate ->
-                List.of(new GroupingPlanner(estimator, stages)
-                        .planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys()))));
+                mapBranches(plan(expand.input(), Set.of()), branch -> branch.expandRows(expand.projections()));
+            case Relation.Aggregate aggregate -> List.of(planAggregate(aggregate));
             case Relation.Window window ->
                 List.of(new GroupingPlanner(estimator, stages)
                         .planWindow(
@@ -138,6 +133,14 @@ public final class StagePlanner {
                 yield List.of(fragment);
             }
         };
+    }
+
+    private Fragment planAggregate(Relation.Aggregate aggregate) {
+        GroupingPlanner grouping = new GroupingPlanner(estimator, stages);
+        Relation.Aggregate finest = grouping.findFinestGrouping(aggregate);
+        return finest == null
+                ? grouping.planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys())))
+                : grouping.planGroupingSets(aggregate, finest, plan(finest.input(), Set.of()));
     }
 
     private List<Fragment> planJoin(Relation.Join join, Set<Column> groupingKeys) {
@@ -189,19 +192,5 @@ public final class StagePlanner {
                             row.stream().map(ExpressionCodec::encodeLiteral).toList()));
         }
         return Fragment.create(PlanNode.newBuilder().setValues(message), values.columns(), Distribution.UNPLACED);
-    }
-
-    private static Fragment planExpand(Relation.Expand expand, Fragment input) {
-        Expand.Builder message = Expand.newBuilder();
-        for (Map<Column, Scalar> projection : expand.projections()) {
-            message.addProjections(Project.newBuilder()
-                    .addAllExpressions(projection.values().stream()
-                            .map(value -> ExpressionCodec.encode(value, input.columns()))
-                            .toList()));
-        }
-        return Fragment.create(
-                input.createParent().setExpand(message),
-                expand.getColumns(),
-                input.distribution().project(Map.of()));
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
@@ -14,13 +15,23 @@ import org.skyshard.plan.WindowCall;
 final class PlanFeatures {
     private static final Map<String, Predicate<PlanNode>> FEATURES = Map.of(
             "dependent column",
-                    node -> node.getAggregate().getCallsList().stream().anyMatch(AggregateCall::getConstantInGroup),
+            node -> node.getAggregate().getCallsList().stream().anyMatch(AggregateCall::getConstantInGroup),
             "numbered dimension",
-                    node -> node.hasJoin()
-                            && Stages.streamNodes(node.getInputs(1)).anyMatch(PlanFeatures::isDenseRank),
-            "range ranking", node -> node.getValues().getUnitIndex(),
-            "rank filter", PlanNode::hasRankFilter,
-            "unaggregated exchange", node -> node.getAggregate().hasPartialGroupLimit());
+            node -> node.hasJoin() && Stages.streamNodes(node.getInputs(1)).anyMatch(PlanFeatures::isDenseRank),
+            "range ranking",
+            node -> node.getValues().getUnitIndex(),
+            "range overlaps",
+            node -> node.hasWindow()
+                    && Stages.streamNodes(node)
+                            .anyMatch(input -> input.hasSort()
+                                    && Stages.streamNodes(input)
+                                            .anyMatch(leaf -> leaf.getValues().getUnitIndex())),
+            "expanded states",
+            node -> node.hasExpand() && node.getInputs(0).getAggregate().getMode() == Aggregate.Mode.PARTIAL,
+            "rank filter",
+            PlanNode::hasRankFilter,
+            "unaggregated exchange",
+            node -> node.getAggregate().hasPartialGroupLimit());
 
     private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
 

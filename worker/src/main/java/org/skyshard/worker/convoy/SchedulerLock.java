@@ -1,11 +1,10 @@
 package org.skyshard.worker.convoy;
 
-import java.util.concurrent.locks.LockSupport;
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -26,8 +25,6 @@ final class SchedulerLock {
     long getAcquisitionNanos() {
         return acquisitionNanos;
     }
-
-    
 
     void acquire() {
         spinAndLock();
