@@ -1,10 +1,13 @@
 package org.skyshard.executor.operator;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.skyshard.common.vector.Bitmaps;
 
 /** A reusable selection that owns its arrays and converts between its representations on first use. */
 public final class RowSelection implements Selection {
+    private static final int[] IDENTITY = IntStream.rangeClosed(0, 1 << 17).toArray();
+
     private static final long[] NO_WORDS = {};
     private static final int[] NO_ROWS = {};
     private static final int UNROLL_COUNT = 4;
@@ -17,6 +20,11 @@ public final class RowSelection implements Selection {
     private int count;
     private boolean hasBitmap = true;
     private boolean hasRows = true;
+
+    /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
+    public static int[] getIdentity(int count) {
+        return count <= IDENTITY.length ? IDENTITY : IntStream.range(0, count).toArray();
+    }
 
     public static RowSelection createAll(int rowCount) {
         return new RowSelection().setAll(rowCount);
@@ -111,6 +119,9 @@ public final class RowSelection implements Selection {
 
     @Override
     public int[] getRows() {
+        if (count == rowCount && count + SPARE_ROW_COUNT <= IDENTITY.length) {
+            return IDENTITY;
+        }
         if (!hasRows) {
             reserveRows();
             if (count == rowCount) {

@@ -11,7 +11,7 @@ import org.skyshard.plan.SortKey;
 
 /**
  * A stable in-memory sort. It radix-sorts the rows by the first key's 64-bit prefix, and then each run of ties by a
- * string's next eight bytes, by the whole value or by the next key, so later keys are read only where they matter.
+ * string's next seven bytes, by the whole value or by the next key, so later keys are read only where they matter.
  */
 public final class RowSorter {
     /** The working memory of a sort, for each row. */
@@ -54,7 +54,7 @@ public final class RowSorter {
         SortKey key = keys.get(keyIndex);
         ColumnVector column = batch.getColumn(key.getColumn());
         SortWords.computePrefixes(column, key, rows, start, end, words);
-        sortByWords(keyIndex, column, Long.BYTES, start, end);
+        sortByWords(keyIndex, column, SortWords.STRING_BYTE_COUNT, start, end);
     }
 
     /** The words of strings end at {@code prefixBytes}, and their earlier bytes are equal. */
@@ -69,9 +69,9 @@ public final class RowSorter {
             if (tieEnd - tieStart > 1) {
                 if (SortWords.isPrefixExact(column, prefix) || hasOneCode(column, tieStart, tieEnd)) {
                     sortByKey(keyIndex + 1, tieStart, tieEnd);
-                } else if (column instanceof BytesColumn strings
-                        && computeNextWords(keys.get(keyIndex), strings, prefixBytes, tieStart, tieEnd)) {
-                    sortByWords(keyIndex, column, prefixBytes + Long.BYTES, tieStart, tieEnd);
+                } else if (column instanceof BytesColumn strings && prefixBytes < MAXIMUM_PREFIX_BYTES) {
+                    computeNextWords(keys.get(keyIndex), strings, prefixBytes, tieStart, tieEnd);
+                    sortByWords(keyIndex, column, prefixBytes + SortWords.STRING_BYTE_COUNT, tieStart, tieEnd);
                 } else {
                     sortByValue(keyIndex, column, tieStart, tieEnd);
                 }
@@ -79,19 +79,12 @@ public final class RowSorter {
         }
     }
 
-    /** Returns false if the bytes after {@code prefixBytes} cannot order the rows: one is NULL, or none is longer. */
-    private boolean computeNextWords(SortKey key, BytesColumn strings, int prefixBytes, int start, int end) {
+    private void computeNextWords(SortKey key, BytesColumn strings, int prefixBytes, int start, int end) {
         long inversion = key.getDescending() ? -1 : 0;
-        int maximumLength = 0;
-        for (int index = start; index < end && prefixBytes < MAXIMUM_PREFIX_BYTES; index++) {
-            int code = strings.codes()[rows[index]];
-            if (code == BytesColumn.NULL_CODE) {
-                return false;
-            }
-            words[index] = SortWords.encodeEntry(strings.dictionary(), code, prefixBytes) ^ inversion;
-            maximumLength = Math.max(maximumLength, strings.dictionary().getLength(code));
+        for (int index = start; index < end; index++) {
+            words[index] =
+                    SortWords.encodeEntry(strings.dictionary(), strings.codes()[rows[index]], prefixBytes) ^ inversion;
         }
-        return maximumLength > prefixBytes;
     }
 
     private boolean hasOneCode(ColumnVector column, int start, int end) {

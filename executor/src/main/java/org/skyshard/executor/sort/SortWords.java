@@ -19,6 +19,12 @@ import org.skyshard.plan.SortKey;
  * zeros give one word.
  */
 public final class SortWords {
+    /** The bytes of a string that one word holds. Its last byte has the length. */
+    static final int STRING_BYTE_COUNT = Long.BYTES - 1;
+
+    /** The last byte of an ascending word whose string continues. */
+    private static final int CONTINUATION_BYTE = Long.BYTES + 1;
+
     private SortWords() {}
 
     /**
@@ -71,7 +77,7 @@ public final class SortWords {
     /** Returns true if the rows of a column that have this prefix are all equal. */
     static boolean isPrefixExact(ColumnVector vector, long prefix) {
         return switch (vector) {
-            case BytesColumn _ -> false;
+            case BytesColumn _ -> (byte) prefix != CONTINUATION_BYTE && (byte) ~prefix != CONTINUATION_BYTE;
             case LongColumn _, DecimalColumn _ -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
             case BooleanColumn _, IntColumn _, FloatColumn _, DoubleColumn _ -> true;
         };
@@ -98,10 +104,11 @@ public final class SortWords {
         return encodeEntry(dictionary, code, 0);
     }
 
-    /** Returns the eight bytes from {@code byteOffset} on, padded with zeros, as an ascending word. */
+    /** Returns an ascending word of the bytes from {@code byteOffset} on, which is at most the length. It differs from NULL's. */
     static long encodeEntry(BytesDictionary dictionary, int code, int byteOffset) {
-        int[] offsets = dictionary.offsets();
-        int start = offsets[code] + Math.min(byteOffset, offsets[code + 1] - offsets[code]);
-        return Long.reverseBytes(ByteWords.readWord(dictionary.data(), start, offsets[code + 1])) ^ Long.MIN_VALUE;
+        int start = dictionary.offsets()[code] + byteOffset;
+        int end = dictionary.offsets()[code + 1];
+        long bytes = Long.reverseBytes(ByteWords.readWord(dictionary.data(), start, end)) & ~0xFFL;
+        return (bytes | Math.min(end - start + 1, CONTINUATION_BYTE)) ^ Long.MIN_VALUE;
     }
 }

@@ -18,24 +18,20 @@ import org.skyshard.plan.SortKey;
 final class TopNFilter {
     private final List<SortKey> keys;
     private final long rowLimit;
-    private final RowComparator keyComparator;
+    private @Nullable Threshold threshold;
 
-    private final long[] thresholdPrefix = new long[1];
-    /** The key columns only. */
-    private @Nullable Batch threshold;
+    private record Threshold(ColumnVector firstKey, SortedKeys row) {}
 
     TopNFilter(List<SortKey> keys, long rowLimit) {
         this.rowLimit = rowLimit;
         this.keys = keys;
-        keyComparator = new RowComparator(RowComparator.renumberKeys(keys));
     }
 
     void setThreshold(Batch batch, int row) {
         List<ColumnVector> columns = keys.stream()
                 .map(key -> Vectors.copyRange(batch.getColumn(key.getColumn()), row, 1))
                 .toList();
-        threshold = new Batch(1, columns);
-        SortWords.computePrefixes(columns.getFirst(), keys.getFirst(), new int[1], 0, 1, thresholdPrefix);
+        threshold = new Threshold(columns.getFirst(), new SortedKeys(new Batch(1, columns), keys));
     }
 
     void clearThreshold() {
@@ -45,7 +41,7 @@ final class TopNFilter {
     /** Returns the selected rows that precede the threshold.  */
     Selection filterRows(RowBatch batch) {
         Selection candidates = batch.getSelection();
-        Batch limitRow = threshold;
+        Threshold limitRow = threshold;
         SortKey firstKey = keys.getFirst();
         ColumnVector column = batch.getColumn(firstKey.getColumn());
 
@@ -54,7 +50,7 @@ final class TopNFilter {
             if (limitRow != null
                     && candidates.getCount() * 16L >= batch.getRowCount()
                     && ThresholdKernels.markRejectedRows(
-                            column, batch.getRowCount(), firstKey, limitRow.getColumn(0), mask)) {
+                            column, batch.getRowCount(), firstKey, limitRow.firstKey(), mask)) {
                 candidates = new RowSelection().setDifference(candidates, mask, batch.getRowCount());
             }
             return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow, lease);
@@ -80,34 +76,33 @@ final class TopNFilter {
     }
 
     private Selection filterExactly(
-            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Batch limitRow, ArrayLease lease) {
+            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Threshold limitRow, ArrayLease lease) {
         int count = candidates.getCount();
         int[] rows = candidates.getRows();
         long[] prefixes = lease.takeLongs(count);
         int[] survivingRows = lease.takeInts(count);
         SortWords.computePrefixes(column, keys.getFirst(), rows, 0, count, prefixes);
-        long limitPrefix = limitRow == null ? Long.MAX_VALUE : thresholdPrefix[0];
+        long limitPrefix = limitRow == null ? Long.MAX_VALUE : limitRow.row().getPrefix(0);
         long batchLimitPrefix = findBatchLimit(prefixes, count);
         // Ties with the batch's own bound are all kept.
-        Batch tieRow = batchLimitPrefix < limitPrefix ? null : limitRow;
+        Threshold tieRow = batchLimitPrefix < limitPrefix ? null : limitRow;
         limitPrefix = Math.min(limitPrefix, batchLimitPrefix);
-        boolean rejectsTies = tieRow != null && keys.size() == 1 && SortWords.isPrefixExact(column, limitPrefix);
-        Batch keyColumns = null;
         int survivorCount = 0;
+        int tieCount = 0;
         for (int index = 0; index < count; index++) {
-            if (prefixes[index] < limitPrefix || prefixes[index] == limitPrefix && tieRow == null) {
+            if (prefixes[index] <= limitPrefix) {
                 survivingRows[survivorCount++] = rows[index];
-            } else if (prefixes[index] == limitPrefix && tieRow != null && !rejectsTies) {
-                if (keyColumns == null) {
-                    keyColumns = new Batch(
-                            batch.getRowCount(),
-                            keys.stream()
-                                    .map(key -> batch.getColumn(key.getColumn()))
-                                    .toList());
-                }
-                if (keyComparator.compare(keyColumns, rows[index], tieRow, 0) < 0) {
-                    survivingRows[survivorCount++] = rows[index];
-                }
+                tieCount += prefixes[index] == limitPrefix ? 1 : 0;
+            }
+        }
+        if (tieRow != null && tieCount > 0) {
+            int candidateCount = survivorCount;
+            int[] bounds = lease.takeInts(candidateCount);
+            tieRow.row().findUpperBounds(batch, survivingRows, candidateCount, bounds);
+            survivorCount = 0;
+            for (int index = 0; index < candidateCount; index++) {
+                survivingRows[survivorCount] = survivingRows[index];
+                survivorCount += 1 - bounds[index];
             }
         }
         return new RowSelection().setRows(survivingRows, survivorCount, batch.getRowCount());

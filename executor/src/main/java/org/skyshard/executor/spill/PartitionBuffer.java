@@ -77,7 +77,7 @@ public final class PartitionBuffer implements AutoCloseable {
     }
 
     /** Writes the rows to {@code groupedRows} in order of their partitions, and the end of each partition to {@code ends}. */
-    static void groupRows(int[] rows, int[] partitions, int count, int[] ends, int[] groupedRows) {
+    public static void groupRows(int[] rows, int[] partitions, int count, int[] ends, int[] groupedRows) {
         Arrays.fill(ends, 0);
         for (int index = 0; index < count; index++) {
             ends[partitions[index]]++;

@@ -35,6 +35,9 @@ final class JoinPlanner {
     private static final int MAXIMUM_CELL_ORDER = 12;
     private static final int VARYING_RADIUS_CELL_ORDER = 4;
 
+    /** Sizes partitions at about 65,000 build rows, whose hash table is near the size of the cache. */
+    private static final double BYTES_PER_BUILD_ROW = 1024;
+
     private final Estimator estimator;
     private final StageGraph stages;
     private final ChunkMaps chunkMaps;
@@ -63,7 +66,7 @@ final class JoinPlanner {
         boolean canBroadcast = join.type() != JoinType.FULL || isSingle(inputs.left());
         double bytes = estimator.estimateBytes(join.left()) + estimator.estimateBytes(join.right());
         if (!byDistance && prefersExchange(inputs)) {
-            return List.of(joinByHash(inputs, stages.choosePartitionCount(bytes)));
+            return List.of(joinByHash(inputs, bytes));
         }
         if (canBroadcast && isSmall(join.right(), inputs.right())) {
             return joinByBroadcast(inputs, byDistance);
@@ -74,7 +77,7 @@ final class JoinPlanner {
         if (!byDistance
                 && !inputs.condition().keys().isEmpty()
                 && bytes > stages.getOptions().gatherBytes()) {
-            return List.of(joinByHash(inputs, stages.choosePartitionCount(bytes)));
+            return List.of(joinByHash(inputs, bytes));
         }
         return joinByBroadcast(inputs, byDistance);
     }
@@ -182,7 +185,10 @@ final class JoinPlanner {
                 : inputs.createHashJoin(probe, build, inputs.condition().keys(), false, distribution);
     }
 
-    private Fragment joinByHash(JoinInputs inputs, int partitionCount) {
+    private Fragment joinByHash(JoinInputs inputs, double bytes) {
+        int partitionCount = stages.choosePartitionCount(Math.max(
+                bytes,
+                BYTES_PER_BUILD_ROW * estimator.estimateRows(inputs.join().right())));
         List<JoinCondition.Key> keys = inputs.condition().keys();
         Fragment probe = partitionByValues(
                 inputs.left(), keys.stream().map(JoinCondition.Key::left).toList(), partitionCount);

@@ -1,16 +1,16 @@
 package org.skyshard.executor.aggregate.input;
 
 import java.util.Arrays;
+import org.skyshard.executor.operator.RowSelection;
 
 /** Arrays of row or group indexes. */
 public final class Indexes {
-    private static final int[] IDENTITY = createSequence(0, (1 << 17) + 1);
 
     private Indexes() {}
 
-    /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
+    /** See {@link RowSelection#getIdentity}. */
     public static int[] getIdentity(int count) {
-        return count <= IDENTITY.length ? IDENTITY : createSequence(0, count);
+        return RowSelection.getIdentity(count);
     }
 
     /** Writes {@code values[indexes[i]]} for each i below {@code count}, where the indexes are ascending and distinct. */
