@@ -123,7 +123,7 @@ the worst window was the start of the load. **18 requests violated `FORBIDDEN_ER
 
 | requests | cause |
 | --- | --- |
-| 16 uploads | Their coordinator's disk was full, so it refused them with 503 ([operations.md](operations.md#coordinators)). |
+| 16 uploads | Their coordinator's disk was full, so it refused them with 503 ([operations.md](../docs/operations.md#coordinators)). |
 | 2 downloads | The jobs completed while two of four workers were down. The other two were killed 6 s after those returned, before a third replica existed. Both results were readable again afterwards. |
 
 Two lookups that named their release took 3.4 and 3.9 s, when a metadata member was partitioned during a `drop`.

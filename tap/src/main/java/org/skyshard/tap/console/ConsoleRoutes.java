@@ -41,7 +41,12 @@ public final class ConsoleRoutes implements Routes {
             List<PublishedSchema> schemas,
             List<QueryExample> examples) {}
 
-    private record Status(User user, @Nullable String currentRelease, List<String> releases, List<String> problems) {}
+    private record Status(
+            User user,
+            @Nullable String currentRelease,
+            List<String> releases,
+            List<String> manifestHashes,
+            List<String> problems) {}
 
     private record Health(long coordinatorCount, long workerCount, TapBackend.ReplicaHealth replicas) {}
 
@@ -97,7 +102,11 @@ public final class ConsoleRoutes implements Routes {
     private void sendStatus(HttpCall call) throws IOException {
         PublishedReleases releases = backend.getReleases();
         call.sendJson(new Status(
-                call.getUser(), releases.currentName(), releases.listNames(), backend.findReadinessProblems()));
+                call.getUser(),
+                releases.currentName(),
+                releases.listNames(),
+                releases.releases().stream().map(ReleaseSchema::manifestHash).toList(),
+                backend.findReadinessProblems()));
     }
 
     /** The parameter RELEASE selects the first schema and the subject of the examples. */

@@ -7,7 +7,7 @@
  * @typedef {{name: string, description: string, tables: Table[]}} Schema
  * @typedef {{name: string, query: string}} Example
  * @typedef {{name: string, operator: boolean, anonymous: boolean}} User
- * @typedef {{user: User, current_release: ?string, releases: string[], problems: string[]}} Status
+ * @typedef {{user: User, current_release: ?string, releases: string[], manifest_hashes: string[], problems: string[]}} Status
  * @typedef {{schemas: Schema[], examples: Example[]}} Catalog
  * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
  *   estimated_completion: ?string, completed_chunks: number[]}} Progress

@@ -14,6 +14,7 @@ const exampleMenu = getElement("examples", HTMLSelectElement);
 /** Empty for the current release. */
 let chosenRelease = "";
 let loadedState = "";
+let tableChangeCount = 0;
 
 /** Returns the value of the TAP parameter RELEASE. @type {() => string} */
 export const getChosenRelease = () => chosenRelease;
@@ -26,11 +27,16 @@ export function setReleaseListener(listener) {
   };
 }
 
-/** Loads the catalog if the user, the releases or the choice changed. @type {(status: Status) => Promise<void>} */
-export async function refreshCatalog({ user, releases, current_release }) {
+/** Makes the next refresh load the catalog if `query` created or dropped a table. @param {string} query @returns {void} */
+export function invalidateCatalog(query) {
+  if (/\b(CREATE|DROP)\b/i.test(query)) tableChangeCount++;
+}
+
+/** Loads the catalog if the user, the published or personal tables or the choice changed. @type {(status: Status) => Promise<void>} */
+export async function refreshCatalog({ user, releases, current_release, manifest_hashes }) {
   if (!releases.includes(chosenRelease)) chosenRelease = "";
   const requestedRelease = chosenRelease;
-  const state = JSON.stringify([user, releases, current_release, requestedRelease]);
+  const state = JSON.stringify([user, manifest_hashes, current_release, requestedRelease, tableChangeCount]);
   if (state === loadedState) return;
   const selected = requestedRelease || current_release;
   showAccount(user);

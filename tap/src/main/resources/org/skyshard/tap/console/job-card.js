@@ -2,6 +2,7 @@
 // One job's card. A refresh changes only text and progress, so that its controls keep the focus.
 /** @import {Job} from "./api.js" */
 import { downloadFile, sendRequest } from "./api.js";
+import { invalidateCatalog } from "./catalog.js";
 import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
 import { loadQuery } from "./editor.js";
 import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
@@ -88,6 +89,7 @@ export function createJobCard(query, onChange) {
     const state = isActive(job) ? "active" : job.phase;
     if (state === controlState) return;
     controlState = state;
+    if (state === "COMPLETED") invalidateCatalog(query);
     failure.textContent = job.error ?? "";
     controls.replaceChildren(...createControls(job, onChange));
   };

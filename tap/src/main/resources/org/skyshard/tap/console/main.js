@@ -3,7 +3,7 @@
 /** @import {Status} from "./api.js" */
 import { requestSignIn, setSignInListener } from "./account.js";
 import { RequestError, fetchStatus, hasCredentials, parseXml, sendRequest } from "./api.js";
-import { getChosenRelease, refreshCatalog, setReleaseListener } from "./catalog.js";
+import { getChosenRelease, invalidateCatalog, refreshCatalog, setReleaseListener } from "./catalog.js";
 import { createClickHandler, formatDuration, getElement } from "./dom.js";
 import { getQuery } from "./editor.js";
 import { hasActiveJob, refreshJobs, rememberJob, setJobListener } from "./jobs.js";
@@ -50,6 +50,7 @@ async function toggleQuery() {
     const response = await sendRequest("tap/sync", { method: "POST", body, signal });
     const duration = formatDuration(performance.now() - startMillis);
     showResult(await readResult(response), duration);
+    invalidateCatalog(String(body.get("QUERY")));
   } catch (error) {
     clearResult(signal.aborted ? "Cancelled." : "The query failed.");
     if (!signal.aborted) showError(error);

@@ -122,6 +122,22 @@ class ProxiedConsoleTest {
         browser.waitForText("#running-message", "No query is running");
     }
 
+    @Test
+    void showsAndRemovesPersonalTables() throws Exception {
+        signIn(createToken("second", "astronomers", TOKEN_LIFETIME));
+        browser.waitForText("#schema", "RAJ2000");
+        browser.typeText("#sql", "CREATE TABLE mydb.selection AS SELECT id, POINT(RAJ2000, DEJ2000) AS p FROM label");
+        browser.clickElement("#submit");
+        browser.waitForText("#schema", "mydb");
+        browser.typeText("#sql", "SELECT * FROM mydb.selection WHERE id = 2");
+        browser.clickElement("#run");
+        browser.waitForText("#table tbody", "2 10.6 -20.5");
+        browser.typeText("#sql", "DROP TABLE mydb.selection");
+        browser.clickElement("#run");
+        await().atMost(Browser.TIMEOUT)
+                .until(() -> !browser.findElement("#schema").getText().contains("mydb"));
+    }
+
     private void signIn(String token) {
         browser.waitForText("#sign-in", "Password or token");
         browser.typeText("#secret", token);
