@@ -17,6 +17,7 @@ import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -37,6 +38,7 @@ import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.ingest.shuffle.ShuffleReader;
 import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.ingest.unit.LoadPhase;
+import org.skyshard.ingest.unit.StoredParents;
 import org.skyshard.ingest.unit.UnitRunner;
 
 /** A worker's part in loading and generating releases. */
@@ -53,6 +55,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final NodeInfo localNode;
     private final RpcChannels channels;
     private final UnitStore store;
+    private final StoredParents storedParents;
     private final UnitRunner runner;
     private final RunningUnits units;
     private final UnitRetention retention;
@@ -75,7 +78,9 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             RpcChannels channels,
             FileStore fileStore,
             RemoteFiles remoteFiles,
+            WorkerReleases releases,
             boolean hasIdlePriority) {
+        this.storedParents = new StoredParents(releases, fileStore);
         this.localNode = localNode;
         this.channels = channels;
         long memoryBytes = configuration.memoryBytes();
@@ -106,7 +111,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             ShuffleReader input =
                     new ShuffleReader(localNode, channels, store, context, worker -> isLive(release, worker));
             phases.computeIfAbsent(release, _ -> createContextMap())
-                    .put(context.getId(), new LoadPhase(context, input));
+                    .put(context.getId(), new LoadPhase(context, input, storedParents));
             return Acknowledgment.getDefaultInstance();
         });
     }

@@ -10,12 +10,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlanningContext;
 
@@ -186,6 +190,45 @@ class PlanShapeTest implements PlanningContext {
     void reservesOnlyTheWordsThatTheGrammarNeeds() {
         assertThat(List.of("ORDER", "END", "LIMIT")).allMatch(Planner::isReservedWord);
         assertThat(List.of("DEC", "VALUE", "FIRST", "SIZE")).noneMatch(Planner::isReservedWord);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT m.*, o.* FROM mydb.m JOIN object o USING (object_id)",
+                "SELECT m.ra, o.dec FROM mydb.m LEFT JOIN object o USING (object_id)",
+                "SELECT * FROM detection WHERE object_id IN (SELECT object_id FROM mydb.m)",
+                "SELECT * FROM mydb.m WHERE NOT EXISTS (SELECT * FROM detection d WHERE d.object_id = m.object_id)",
+                "SELECT m.object_id, COUNT(*) FROM mydb.m JOIN detection USING (object_id) GROUP BY m.object_id",
+                "SELECT m.ra, o.ra, d.ra FROM mydb.m JOIN object o ON o.object_id = m.object_id JOIN detection d ON d.object_id = m.object_id",
+                "SELECT m.*, o.object_id FROM mydb.m JOIN object o ON DISTANCE(m.ra, m.dec, o.ra, o.dec) < 0.0003",
+                "SELECT m.*, o.object_id FROM mydb.m LEFT JOIN object o ON DISTANCE(m.ra, m.dec, o.ra, o.dec) < 0.003",
+                "SELECT m.*, o.object_id FROM mydb.m LEFT JOIN object o ON DISTANCE(m.ra, m.dec, o.ra, o.dec) < 0.0003 WHERE m.dec > 89",
+                "SELECT m.object_id, d.* FROM mydb.m JOIN object o ON CONTAINS(POINT(m.ra, m.dec), CIRCLE(o.ra, o.dec, 0.001)) = 1 JOIN detection d ON d.object_id = o.object_id"
+            })
+    void routesALargePersonalTableToTheRelease(String sql) {
+        assertThat(new Planner().plan(sql, this).plan().getStagesList())
+                .filteredOn(stage -> stage.getKind() == Stage.Kind.CHUNKS)
+                .isNotEmpty()
+                .allSatisfy(stage -> assertThat(Stages.getRoutedInputs(stage)).isNotEmpty());
+    }
+
+    @Override
+    public AttachedTable pinUserTable(String schemaName, String tableName) {
+        TableSchema table = scaleTable("object", 100_000_000);
+        return new AttachedTable(
+                new TableSchema(
+                        "mydb.m",
+                        TableKind.RESULT,
+                        "",
+                        table.columns(),
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        TableSchema.NO_COLUMN,
+                        "",
+                        table.rowCount(),
+                        table.statistics()),
+                List.of());
     }
 
     @Override

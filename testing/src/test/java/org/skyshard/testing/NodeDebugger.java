@@ -96,6 +96,12 @@ public final class NodeDebugger implements AutoCloseable {
         }
     }
 
+    /** Removes the breakpoints, and leaves the suspended thread so until the debugger is closed. */
+    public void keepThreadSuspended() {
+        removeBreakpoints();
+        suspendedThread = null;
+    }
+
     /** Lets the suspended thread run until its method has returned. */
     public void finishMethod() throws InterruptedException {
         StepRequest request = requests.createStepRequest(suspendedThread, StepRequest.STEP_LINE, StepRequest.STEP_OUT);

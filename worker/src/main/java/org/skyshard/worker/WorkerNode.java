@@ -77,6 +77,7 @@ public final class WorkerNode implements AutoCloseable {
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),
+                runtime.getWorkerReleases(),
                 settings.idlePriority());
     }
 

@@ -117,7 +117,9 @@ public final class ReleaseCommand {
         }
     }
 
-    @Command(name = "publish", description = "Make a release the current one, atomically.")
+    @Command(
+            name = "publish",
+            description = "Make a release the current one, or an external catalog visible, atomically.")
     void publishRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
         try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
             client.publishRelease(name);
@@ -201,7 +203,7 @@ public final class ReleaseCommand {
         return List.of(
                 release.name(),
                 release.state().name().toLowerCase(Locale.ROOT),
-                release.current() ? "yes" : "",
+                release.current() ? "yes" : release.external() ? "catalog" : "",
                 isLoading ? "" : formatBytes(release.totalBytes()),
                 isLoading ? "" : String.valueOf(release.replicationFactor()));
     }

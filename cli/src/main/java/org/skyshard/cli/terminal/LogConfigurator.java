@@ -63,6 +63,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
                             "org.apache.curator")
                     .forEach(name -> loggers.getLogger(name).setLevel(Level.OFF));
             loggers.getLogger("org.apache.zookeeper").setLevel(Level.ERROR);
+            // It logs a stack trace for each unsent message of a cancelled read.
+            loggers.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler")
+                    .setLevel(Level.ERROR);
         }
     }
 

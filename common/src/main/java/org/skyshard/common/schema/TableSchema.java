@@ -1,6 +1,7 @@
 package org.skyshard.common.schema;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A table, as the planner sees it. Column indexes are {@link #NO_COLUMN} where the table has no such column.
@@ -68,5 +69,25 @@ public record TableSchema(
                         .sum()
                 * selectedRowCount
                 / Math.max(1, rowCount);
+    }
+
+    /** Returns a partitioned or child table with only its ID and its position, and without statistics. */
+    public TableSchema selectKeyColumns() {
+        List<ColumnSchema> keys = IntStream.of(idColumn, raColumn, decColumn)
+                .filter(column -> column != NO_COLUMN)
+                .mapToObj(columns::get)
+                .toList();
+        boolean hasPosition = keys.size() > 1;
+        return new TableSchema(
+                name,
+                kind,
+                "",
+                keys,
+                0,
+                hasPosition ? 1 : NO_COLUMN,
+                hasPosition ? 2 : NO_COLUMN,
+                parent,
+                0,
+                List.of());
     }
 }

@@ -339,6 +339,9 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public void deleteJob(String jobId) {
         JobRecord tombstone = store.updateCurrentRecord(jobId, sweeper::markDeleted);
+        if (!tombstone.getDeleted()) {
+            return;
+        }
         Thread.startVirtualThread(() -> {
             try {
                 sweeper.removeJob(tombstone);

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -258,6 +259,7 @@ final class JobSweeper {
 
     /** Deletes the files of a job whose tombstone is committed, and then the tombstone, unless a query still reads its result. */
     void removeJob(JobRecord tombstone) {
+        Preconditions.checkArgument(tombstone.getDeleted(), "job %s is not deleted", tombstone.getId());
         if (!new ResultPins(context.metadataStore()).deleteDirectory(tombstone.getId())) {
             return;
         }

@@ -45,18 +45,14 @@ final class ChunkSelector {
         Map<Integer, StageChunks> chunksByStage = new HashMap<>();
         for (int id = 0; id < query.plan().getStagesCount(); id++) {
             if (query.plan().getStages(id).getKind() == Stage.Kind.CHUNKS) {
-                chunksByStage.put(
-                        id,
-                        selectChunks(
-                                query.sources()
-                                        .getRelease(query.plan().getStages(id).getSliceTable()),
-                                query.plan().getStages(id)));
+                chunksByStage.put(id, selectChunks(query.sources(), query.plan().getStages(id)));
             }
         }
         return chunksByStage;
     }
 
-    private StageChunks selectChunks(PinnedRelease release, Stage stage) throws InterruptedException {
+    private StageChunks selectChunks(QuerySources sources, Stage stage) throws InterruptedException {
+        PinnedRelease release = sources.getRelease(stage.getSliceTable());
         ReleaseManifest manifest = release.getManifest();
         List<RowConstraint> constraints = stage.getConstraintsList().stream()
                 .filter(constraint -> !constraint.hasRouted() && !constraint.hasOwnIds())
@@ -71,8 +67,9 @@ final class ChunkSelector {
             return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
         }
         long[] keys = RowConstraints.getKeys(getIdList(shortestList));
-        Map<Integer, ChunkRows> rowsByChunk = locator.locateKeys(
-                release, shortestList.hasOwnIds() ? shortestList.getTable() : stage.getSliceTable(), keys);
+        Map<Integer, ChunkRows> rowsByChunk = shortestList.hasOwnIds()
+                ? locator.locateKeys(sources.getOwnIndexRelease(shortestList.getTable()), shortestList.getTable(), keys)
+                : locator.locateKeys(release, stage.getSliceTable(), keys);
         RoaringBitmap chunks = new RoaringBitmap();
         rowsByChunk.keySet().forEach(chunks::add);
         if (constraints.size() > 1) {

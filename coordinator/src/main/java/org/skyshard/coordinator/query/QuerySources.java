@@ -90,6 +90,14 @@ public final class QuerySources implements AutoCloseable {
                 Objects.requireNonNull(catalogs.getOrDefault(manifest.getName(), release)), manifest);
     }
 
+    /** Returns the release or catalog whose units hold the index of a child table's own ID. */
+    PinnedRelease getOwnIndexRelease(String table) {
+        return listReleases().stream()
+                .filter(pin -> pin.getManifest().getSchema().containsTable(table))
+                .findFirst()
+                .orElseThrow();
+    }
+
     TableSchema getTable(String name) {
         AttachedTable table = attachedTables.get(name);
         return table != null

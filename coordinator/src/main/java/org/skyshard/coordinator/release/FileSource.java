@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
@@ -26,15 +27,17 @@ final class FileSource implements LoadSource {
     private static final int SAMPLES_PER_CHUNK = 64;
 
     private final LoadManifest manifest;
+    private final @Nullable ParentRelease parent;
     private final LoadOptions options;
     private final List<InputSplit> files;
 
-    FileSource(LoadManifest manifest, LoadOptions options) {
-        this(manifest, options, InputSplits::describeFile);
-    }
-
-    FileSource(LoadManifest manifest, LoadOptions options, BiFunction<Integer, TableFile, InputSplit> describeFile) {
+    FileSource(
+            LoadManifest manifest,
+            @Nullable ParentRelease parent,
+            LoadOptions options,
+            BiFunction<Integer, TableFile, InputSplit> describeFile) {
         this.manifest = manifest;
+        this.parent = parent;
         this.options = options;
         files = new ArrayList<>();
         IntStream.range(0, manifest.tables().size())
@@ -54,7 +57,18 @@ final class FileSource implements LoadSource {
     }
 
     @Override
+    public boolean isExternal() {
+        return manifest.external();
+    }
+
+    @Override
+    public @Nullable ParentRelease getParent() {
+        return parent;
+    }
+
+    @Override
     public void hashInputs(Hasher hasher) {
+        hasher.putString(getParentHash(), StandardCharsets.UTF_8);
         hasher.putString(manifest + "[", StandardCharsets.UTF_8);
         for (int file = 0; file < files.size(); file++) {
             hasher.putString(files.get(file) + (file + 1 < files.size() ? ", " : "]"), StandardCharsets.UTF_8);
@@ -63,11 +77,15 @@ final class FileSource implements LoadSource {
 
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
-        InputPlan input = new InputPlan(manifest, inspectFiles(runner, settings), settings);
+        InputPlan input =
+                new InputPlan(manifest, inspectFiles(runner, settings), settings, parent, runner.getWorkers());
+        ChunkMap parentChunks = parent == null ? null : ChunkMap.fromManifest(parent.getManifest());
         long chunkBytes = options.getChunkBytes(input.estimatePartitionedBytes(), input.getSchemas(), settings);
         PhaseContext context = PhaseContext.newBuilder()
                 .addAllTables(input.getTables())
                 .setOverlapDegrees(manifest.overlapDegrees())
+                .setParentHash(getParentHash())
+                .addAllChunkStarts(parentChunks == null ? List.of() : parentChunks.getStarts())
                 .setIdPartitionCount(input.getIdPartitionCount())
                 .setSampleBytes((double) chunkBytes / SAMPLES_PER_CHUNK)
                 .setBufferBytes(settings.getSegmentBytes())
@@ -91,8 +109,13 @@ final class FileSource implements LoadSource {
                         .mapToLong(keys::getPositionSamples)
                         .toArray(),
                 context.getSampleBytes());
-        ChunkMap chunks = options.createChunkMap(distribution, chunkBytes, manifest.overlapDegrees());
-        context = context.toBuilder().addAllChunkStarts(chunks.getStarts()).build();
+        ChunkMap chunks = parentChunks != null
+                ? parentChunks
+                : options.createChunkMap(distribution, chunkBytes, manifest.overlapDegrees());
+        context = context.toBuilder()
+                .clearChunkStarts()
+                .addAllChunkStarts(chunks.getStarts())
+                .build();
         context = runner.runPhase(Phase.ASSIGN_CHUNKS, context, input.createIdUnits(), (_, _) -> {});
         // Other files affect a unit's routes only through the parents' positions, so it survives their correction.
         context = context.toBuilder().setInputDigest(keys.getPositionDigest()).build();
@@ -104,6 +127,10 @@ final class FileSource implements LoadSource {
                 input.getReplicatedSplits(),
                 input.getRowCounts(),
                 keys.getAttachedRowCount());
+    }
+
+    private String getParentHash() {
+        return parent == null ? "" : parent.getManifest().getHash();
     }
 
     /** In the context of this phase, a table has only its partition columns. */

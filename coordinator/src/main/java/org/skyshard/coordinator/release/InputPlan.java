@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -50,11 +52,21 @@ final class InputPlan {
     private final List<TablePlan> tables = new ArrayList<>();
     private final List<UnitRequest> units = new ArrayList<>();
 
-    InputPlan(LoadManifest manifest, List<InspectedTable> inputs, LoadSettings settings) {
+    /** The rows of the parent release's tables. */
+    private long storedRowCount;
+
+    InputPlan(
+            LoadManifest manifest,
+            List<InspectedTable> inputs,
+            LoadSettings settings,
+            @Nullable ParentRelease parent,
+            List<NodeInfo> workers) {
         this.settings = settings;
         this.inputs = inputs;
         schemas = SchemaResolver.resolveSchemas(
-                manifest, inputs.stream().map(InspectedTable::getLayouts).toList());
+                manifest,
+                inputs.stream().map(InspectedTable::getLayouts).toList(),
+                parent == null ? Map.of() : parent.getTablesByReference());
         long unitBytes = getUnitBytes(estimatePartitionedBytes(), settings);
         for (int table = 0; table < schemas.size(); table++) {
             TableKind kind = schemas.get(table).kind();
@@ -72,10 +84,32 @@ final class InputPlan {
                         unitBytes));
             }
             if (schemas.get(table).hasIdIndex()) {
-                plan.setIndexShardCount(
-                        LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings));
+                plan.setIndexShardCount(Math.min(
+                        LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings),
+                        parent == null
+                                ? Integer.MAX_VALUE
+                                : parent.getMaximumShardCount(schemas.stream()
+                                        .filter(TableSchema::hasIdIndex)
+                                        .count())));
             }
             tables.add(plan.setEndUnit(units.size()).build());
+        }
+        if (parent != null) {
+            addStoredTables(parent, workers);
+        }
+    }
+
+    private void addStoredTables(ParentRelease parent, List<NodeInfo> workers) {
+        for (TableSchema table : parent.listTables()) {
+            int firstUnit = units.size();
+            units.addAll(parent.createKeyUnits(tables.size(), workers));
+            tables.add(TablePlan.newBuilder()
+                    .setStored(true)
+                    .setSchema(TableEntries.toEntry(table.selectKeyColumns()))
+                    .setFirstUnit(firstUnit)
+                    .setEndUnit(units.size())
+                    .build());
+            storedRowCount += table.rowCount();
         }
     }
 
@@ -140,7 +174,7 @@ final class InputPlan {
 
     /** Parents must fit in memory. Children add partitions, for parallelism and unknown parents, up to two for each core. */
     int getIdPartitionCount() {
-        long parentCount = countRows(TableKind.PARTITIONED);
+        long parentCount = countRows(TableKind.PARTITIONED) + storedRowCount;
         long parallelCount = Math.min(
                 2L * settings.getCoreCount(),
                 (parentCount + countRows(TableKind.CHILD) / 4) / MINIMUM_IDS_PER_PARTITION);
@@ -150,7 +184,7 @@ final class InputPlan {
 
     /** Returns the units of CHECK_IDS and ASSIGN_CHUNKS. */
     List<UnitRequest> createIdUnits() {
-        return findTables(TableKind.PARTITIONED)
+        return IntStream.concat(findTables(TableKind.PARTITIONED), IntStream.range(schemas.size(), tables.size()))
                 .boxed()
                 .flatMap(table -> IntStream.range(0, getIdPartitionCount())
                         .mapToObj(partition -> UnitRequest.newBuilder()

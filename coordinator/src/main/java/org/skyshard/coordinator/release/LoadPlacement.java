@@ -8,10 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.PlacementPlanner;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.proto.LoadSettings;
+import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.storage.release.IdKeys;
 
@@ -41,6 +45,20 @@ final class LoadPlacement {
                     original.getReplicas(unit), replicas -> substituteWorkers(replicas, domains, replicaCount)));
         }
         return Placement.fromReplicaLists(replicaLists, replicationFactor);
+    }
+
+    /** Returns the unit's replicas among the workers of an attempt. A parent release's placement may include others. */
+    static List<Peer> listPeers(Placement placement, int unit, Map<String, NodeInfo> workersById) {
+        List<Peer> peers = placement.getReplicas(unit).stream()
+                .flatMap(id -> Stream.ofNullable(workersById.get(id)))
+                .map(Peers::toPeer)
+                .toList();
+        if (peers.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "no replica of chunk " + unit + " is reachable: " + placement.getReplicas(unit));
+        }
+        return peers;
     }
 
     /** Substitutes by rendezvous hashing, so that a further failure changes no earlier choice. */

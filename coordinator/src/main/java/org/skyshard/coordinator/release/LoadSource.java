@@ -32,6 +32,15 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
 
     LoadOptions getOptions();
 
+    default boolean isExternal() {
+        return false;
+    }
+
+    /** Returns null unless the load has value-added tables. */
+    default @Nullable ParentRelease getParent() {
+        return null;
+    }
+
     /** Adds bytes that differ whenever the rows may differ. Stored loads resume only while these bytes stay the same. */
     void hashInputs(Hasher hasher);
 

@@ -77,7 +77,7 @@ final class LoadSupervisor implements AutoCloseable {
 
     /** Returns once the request is durable. {@code request} needs only its source, options and a generator's release. */
     LoadStatus startLoad(StoredLoad request) {
-        LoadSource source = StoredLoads.createSource(request);
+        LoadSource source = StoredLoads.createSource(request, catalog);
         String name = source.getRelease();
         LoadJob job = new LoadJob(configuration, membership, channels, replicatedFiles, catalog, source);
         synchronized (this) {
@@ -175,7 +175,7 @@ final class LoadSupervisor implements AutoCloseable {
                     ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
         }
         LoadJob job = new LoadJob(
-                configuration, membership, channels, replicatedFiles, catalog, StoredLoads.createSource(load));
+                configuration, membership, channels, replicatedFiles, catalog, StoredLoads.createSource(load, catalog));
         job.adoptReservation(record);
         LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
         counters.getCounter("resumed_loads").increment();

@@ -130,13 +130,13 @@ public final class ReleaseContents implements AutoCloseable {
                 if (table.rowCount() == 0) {
                     byte[] empty = createEmptyFile(table);
                     files.add(new ExportFile(
-                            table.name(),
+                            manifest.getSchema().getSimpleName(table.name()),
                             chunk,
                             empty.length,
                             Hashing.crc32c().hashBytes(empty).asInt()));
                 } else if (getFile(table, chunk).getRowCount() > 0) {
                     files.add(new ExportFile(
-                            table.name(),
+                            manifest.getSchema().getSimpleName(table.name()),
                             chunk,
                             getFile(table, chunk).getSize(),
                             getFile(table, chunk).getChecksum()));
@@ -148,7 +148,8 @@ public final class ReleaseContents implements AutoCloseable {
 
     /** Streams one file of {@link #planExport} from an intact replica. */
     public InputStream openFile(String tableName, int chunk) {
-        TableSchema table = manifest.getSchema().getTable(tableName);
+        TableSchema table = manifest.getSchema()
+                .getTable(manifest.getSchema().external() ? manifest.getName() + "." + tableName : tableName);
         if (table.rowCount() == 0) {
             return new ByteArrayInputStream(createEmptyFile(table));
         }

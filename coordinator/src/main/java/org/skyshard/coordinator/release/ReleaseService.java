@@ -61,7 +61,7 @@ public final class ReleaseService implements AutoCloseable {
     /** Starts or resumes a generation, which continues in the background; see {@link #getLoadStatus}. */
     public LoadStatus startGeneration(GenerateRequest request) {
         String name = Objects.requireNonNullElse(request.release(), "");
-        String problem = LoadManifest.findNameProblem(name);
+        String problem = LoadManifest.findReleaseNameProblem(name);
         if (problem != null) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, problem);
         }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
@@ -24,7 +23,6 @@ import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
-import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.release.ManifestBuilder;
@@ -43,7 +41,7 @@ final class ReleaseWriter {
     private final List<UnitRequest> shardUnits = new ArrayList<>();
     private final long[] unitBytes;
     private final Placement placement;
-    private final Map<String, Peer> peers;
+    private final Map<String, NodeInfo> workersById;
     private final ManifestBuilder manifest;
     private final Map<String, BigInteger> totals = new TreeMap<>();
     private long attachedRowCount;
@@ -54,6 +52,7 @@ final class ReleaseWriter {
         this.settings = settings;
         this.plan = plan;
         tables = plan.context().getTablesList().stream()
+                .filter(table -> !table.getStored())
                 .map(table -> TableEntries.toSchema(table.getSchema()))
                 .toList();
         LongArrayList byteCounts = new LongArrayList();
@@ -77,11 +76,24 @@ final class ReleaseWriter {
             }
         }
         unitBytes = byteCounts.toLongArray();
-        int replicationFactor = source.getOptions().getReplicationFactor();
-        placement = LoadPlacement.createPlacement(unitBytes, settings, runner.getWorkers(), replicationFactor);
-        peers = runner.getWorkers().stream().collect(Collectors.toMap(NodeInfo::id, Peers::toPeer));
+        ParentRelease parent = source.getParent();
+        placement = parent != null
+                ? parent.getPlacement()
+                : LoadPlacement.createPlacement(
+                        unitBytes,
+                        settings,
+                        runner.getWorkers(),
+                        source.getOptions().getReplicationFactor());
+        workersById = Maps.uniqueIndex(runner.getWorkers(), NodeInfo::id);
         manifest = new ManifestBuilder(
-                source.getRelease(), directory, plan.context().getOverlapDegrees(), replicationFactor, tables);
+                source.getRelease(),
+                directory,
+                plan.context().getOverlapDegrees(),
+                placement.getReplicationFactor(),
+                tables);
+        if (source.isExternal()) {
+            manifest.setExternal(parent == null ? null : parent.getManifest());
+        }
     }
 
     Placement getPlacement() {
@@ -185,8 +197,6 @@ final class ReleaseWriter {
     }
 
     private List<Peer> getReplicas(int placementUnit) {
-        return placement.getReplicas(placementUnit).stream()
-                .map(worker -> requireNonNull(peers.get(worker)))
-                .toList();
+        return LoadPlacement.listPeers(placement, placementUnit, workersById);
     }
 }

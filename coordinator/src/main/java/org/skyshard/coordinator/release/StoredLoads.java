@@ -8,10 +8,13 @@ import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.StoredLoad;
+import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestParser;
+import org.skyshard.ingest.unit.InputSplits;
 
 /** The requests of the running loads in the metadata store, by release name. Thread-safe. */
 final class StoredLoads {
@@ -35,14 +38,17 @@ final class StoredLoads {
     }
 
     /** Reads the manifest of a load of files. */
-    static LoadSource createSource(StoredLoad load) {
+    static LoadSource createSource(StoredLoad load, ReleaseCatalog catalog) {
         LoadOptions options = new LoadOptions(
                 load.hasReplication() ? load.getReplication() : null,
                 load.hasChunkSize() ? load.getChunkSize() : null,
                 load.hasGridOrder() ? load.getGridOrder() : null);
-        return load.hasGenerator()
-                ? new GeneratorSource(load.getRelease(), load.getGenerator(), options)
-                : new FileSource(ManifestParser.parseManifest(Path.of(load.getManifestPath())), options);
+        if (load.hasGenerator()) {
+            return new GeneratorSource(load.getRelease(), load.getGenerator(), options);
+        }
+        LoadManifest manifest = ManifestParser.parseManifest(Path.of(load.getManifestPath()));
+        return new FileSource(
+                manifest, ParentRelease.findParent(manifest, catalog), options, InputSplits::describeFile);
     }
 
     List<Entry> listEntries() {

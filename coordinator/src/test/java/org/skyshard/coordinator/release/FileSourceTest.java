@@ -35,10 +35,12 @@ class FileSourceTest {
                         null,
                         List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null)),
                         null,
-                        false)));
+                        false)),
+                false);
         Hasher hasher = Hashing.sha256().newHasher();
         new FileSource(
                         manifest,
+                        null,
                         LoadOptions.DEFAULT,
                         (_, file) -> InputSplit.newBuilder()
                                 .setTable(1)

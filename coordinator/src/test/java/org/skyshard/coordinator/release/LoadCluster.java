@@ -87,6 +87,7 @@ final class LoadCluster implements AutoCloseable {
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),
+                runtime.getWorkerReleases(),
                 false);
         runtime.getServer().addService(() -> ServerInterceptors.intercept(service, new UnitInterceptor(id)));
         runtime.registerNode();

@@ -86,7 +86,8 @@ class LoadSimulationTest {
                 .setSegmentBytes(64 << 20)
                 .build();
         FileSource source = new FileSource(
-                new LoadManifest("dr2", 1.0 / 60, List.of(createTable(0), createTable(1))),
+                new LoadManifest("dr2", 1.0 / 60, List.of(createTable(0), createTable(1)), false),
+                null,
                 LoadOptions.DEFAULT,
                 (table, file) -> InputSplit.newBuilder()
                         .setTable(table)

@@ -2,13 +2,19 @@ package org.skyshard.ingest.manifest;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** A syntactically valid manifest whose file patterns have been expanded. */
-public record LoadManifest(String release, double overlapDegrees, List<Table> tables) {
+/**
+ * A syntactically valid manifest whose file patterns have been expanded.
+ *
+ * @param external true for an external catalog, whose tables have the names {@code CATALOG.TABLE}
+ */
+public record LoadManifest(String release, double overlapDegrees, List<Table> tables, boolean external) {
     /**
      * A table of the manifest.
      *
@@ -61,13 +67,32 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
 
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
 
+    /** Returns the parents, as {@code RELEASE.TABLE}, of the value-added tables. */
+    public List<ManifestValue> listStoredParents() {
+        return tables.stream()
+                .flatMap(table -> Stream.ofNullable(table.parent()))
+                .filter(parent ->
+                        tables.stream().noneMatch(table -> table.name().text().equals(parent.text())))
+                .toList();
+    }
+
+    /** This text identifies a stored load, like that of a {@link Table}. */
+    @Override
+    public String toString() {
+        return "LoadManifest[release=%s, overlapDegrees=%s, tables=%s%s]"
+                .formatted(release, overlapDegrees, tables, external ? ", external=true" : "");
+    }
+
+    /** Returns why the text cannot name a new release or catalog, or null if it can. */
+    public static @Nullable String findReleaseNameProblem(String name) {
+        return SchemaNames.isReserved(name) ? "the name '" + name + "' is reserved" : findNameProblem(name);
+    }
+
     /** Returns why the text cannot name a release or a table, or null if it can. */
     public static @Nullable String findNameProblem(String name) {
         if (!VALID_NAME.matcher(name).matches()) {
             return "the name '" + name + "' must be 1 to 64 letters, digits, underscores, hyphens or dots";
         }
-        return name.equalsIgnoreCase("TAP_SCHEMA") || name.equalsIgnoreCase("TAP_UPLOAD")
-                ? "the name '" + name + "' is reserved"
-                : null;
+        return null;
     }
 }

@@ -20,23 +20,31 @@ public final class ManifestFormatter {
 
     public static String formatManifest(ReleaseSchema release) {
         Map<String, Object> root = new LinkedHashMap<>();
-        root.put("release", release.name());
+        root.put(release.external() ? "catalog" : "release", release.name());
         root.put("overlap_arcsec", Math.round(release.overlapDegrees() * 3600e6) / 1e6);
         root.put(
                 "tables",
-                release.tables().stream().map(ManifestFormatter::describeTable).toList());
+                release.tables().stream()
+                        .map(table -> describeTable(release, table))
+                        .toList());
         DumperOptions options = new DumperOptions();
         options.setWidth(LINE_WIDTH);
         return new Yaml(options).dump(root);
     }
 
-    private static Map<String, Object> describeTable(TableSchema table) {
+    private static Map<String, Object> describeTable(ReleaseSchema release, TableSchema table) {
         Map<String, Object> entry = new LinkedHashMap<>();
-        entry.put("name", table.name());
+        entry.put("name", release.getSimpleName(table.name()));
         entry.put("kind", table.kind().name().toLowerCase(Locale.ROOT));
         entry.put("description", table.description());
-        entry.put("files", new ArrayList<>(List.of(table.name() + "/*.parquet")));
-        entry.put("parent", table.parent());
+        entry.put("files", new ArrayList<>(List.of(release.getSimpleName(table.name()) + "/*.parquet")));
+        if (table.kind() == TableKind.CHILD) {
+            entry.put(
+                    "parent",
+                    release.isValueAdded(table)
+                            ? release.parentRelease() + "." + table.parent()
+                            : release.getSimpleName(table.parent()));
+        }
         entry.put("id_column", getColumnName(table, table.ownIdColumn()));
         entry.put(
                 table.kind() == TableKind.CHILD ? "parent_id_column" : "id_column",

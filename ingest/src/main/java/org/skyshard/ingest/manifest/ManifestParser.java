@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -27,7 +28,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Reads and validates a manifest; docs/loading.md describes the format. Every error is INVALID_INPUT. */
 public final class ManifestParser {
-    private static final List<String> ROOT_KEYS = List.of("release", "overlap_arcsec", "tables");
+    private static final List<String> ROOT_KEYS = List.of("release", "catalog", "overlap_arcsec", "tables");
     private static final List<String> TABLE_KEYS = List.of(
             "name",
             "kind",
@@ -87,7 +88,14 @@ public final class ManifestParser {
 
     private LoadManifest parseRoot(Node node) {
         YamlMapping root = new YamlMapping(fileName, node, "the manifest", ROOT_KEYS);
-        String release = checkName(root.getScalar("release")).text();
+        ManifestValue catalog = root.findScalar("catalog");
+        if (catalog != null && root.findScalar("release") != null) {
+            throw catalog.createError("a manifest has either the key 'release' or 'catalog', not both");
+        }
+        String release = checkName(
+                        catalog == null ? root.getScalar("release") : catalog, LoadManifest::findReleaseNameProblem)
+                .text();
+        String tablePrefix = catalog == null ? "" : release + ".";
         double overlapArcsec = parseOverlap(root.findScalar("overlap_arcsec"));
         List<YamlMapping> mappings = root.getItems("tables").stream()
                 .map(item -> new YamlMapping(fileName, item, "a table", TABLE_KEYS))
@@ -97,7 +105,7 @@ public final class ManifestParser {
         }
         Map<String, YamlMapping> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (YamlMapping table : mappings) {
-            ManifestValue name = checkName(table.getScalar("name"));
+            ManifestValue name = checkName(table.getScalar("name"), LoadManifest::findNameProblem);
             if (tablesByName.put(name.text(), table) != null) {
                 throw name.createError("duplicate table name '" + name.text() + "'");
             }
@@ -105,7 +113,10 @@ public final class ManifestParser {
         return new LoadManifest(
                 release,
                 overlapArcsec / 3600,
-                mappings.stream().map(table -> parseTable(table, tablesByName)).toList());
+                mappings.stream()
+                        .map(table -> parseTable(table, tablesByName, tablePrefix))
+                        .toList(),
+                catalog != null);
     }
 
     private static double parseOverlap(@Nullable ManifestValue value) {
@@ -120,7 +131,8 @@ public final class ManifestParser {
         return arcsec;
     }
 
-    private LoadManifest.Table parseTable(YamlMapping table, Map<String, YamlMapping> tablesByName) {
+    private LoadManifest.Table parseTable(
+            YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
         TableKind kind = parseKind(table);
         List<String> inapplicableKeys = kind == TableKind.CHILD
                 ? List.of("generated_id_column")
@@ -143,14 +155,16 @@ public final class ManifestParser {
                 || table.findScalar("ra_column") != null
                 || table.findScalar("dec_column") != null;
         return new LoadManifest.Table(
-                table.getScalar("name"),
+                new ManifestValue(
+                        tablePrefix + table.getScalar("name").text(),
+                        table.getScalar("name").location()),
                 kind,
                 Objects.requireNonNullElse(table.findText("description"), ""),
                 findFiles(table),
                 idColumn,
                 hasPosition ? table.getScalar("ra_column") : null,
                 hasPosition ? table.getScalar("dec_column") : null,
-                kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName) : null,
+                kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName, tablePrefix) : null,
                 table.findItems("columns").stream().map(this::parseColumn).toList(),
                 kind == TableKind.CHILD ? table.findScalar("id_column") : null,
                 table.findScalar("generated_id_column") != null);
@@ -175,16 +189,24 @@ public final class ManifestParser {
         return patterns.findFiles(filePatterns);
     }
 
-    private static ManifestValue findParent(ManifestValue name, Map<String, YamlMapping> tablesByName) {
-        YamlMapping parent = tablesByName.get(name.text());
+    private static ManifestValue findParent(
+            ManifestValue name, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+        boolean hasPrefix = name.text().startsWith(tablePrefix);
+        YamlMapping parent = tablesByName.get(name.text().substring(hasPrefix ? tablePrefix.length() : 0));
+        if (parent == null && !hasPrefix && name.text().contains(".")) {
+            return name;
+        }
         if (parent == null || parseKind(parent) != TableKind.PARTITIONED) {
-            throw name.createError("the parent '" + name.text() + "' is not a partitioned table of this manifest");
+            throw name.createError("the parent '" + name.text() + "' is not a partitioned table of this manifest"
+                    + (tablePrefix.isEmpty() && name.text().contains(".")
+                            ? "; a value-added table needs the key 'catalog' in place of 'release'"
+                            : ""));
         }
         if (parent.findScalar("generated_id_column") != null) {
             throw name.createError(
                     "the parent '" + name.text() + "' has generated_id_column, so no file can refer to its IDs");
         }
-        return new ManifestValue(parent.getScalar("name").text(), name.location());
+        return new ManifestValue(tablePrefix + parent.getScalar("name").text(), name.location());
     }
 
     private LoadManifest.Column parseColumn(Node node) {
@@ -226,8 +248,8 @@ public final class ManifestParser {
                                 .collect(Collectors.joining(", "))));
     }
 
-    private static ManifestValue checkName(ManifestValue name) {
-        String problem = LoadManifest.findNameProblem(name.text());
+    private static ManifestValue checkName(ManifestValue name, Function<String, @Nullable String> findProblem) {
+        String problem = findProblem.apply(name.text());
         if (problem != null) {
             throw name.createError(problem);
         }

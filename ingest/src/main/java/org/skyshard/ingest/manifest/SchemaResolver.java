@@ -80,8 +80,9 @@ public final class SchemaResolver {
         });
     }
 
-    /** {@code layouts} has, for each table, one element for each file. */
-    public static List<TableSchema> resolveSchemas(LoadManifest manifest, List<List<FileLayout>> layouts) {
+    /** {@code layouts} has, for each table, one element for each file. {@code storedParents} has each of {@link LoadManifest#listStoredParents}. */
+    public static List<TableSchema> resolveSchemas(
+            LoadManifest manifest, List<List<FileLayout>> layouts, Map<String, TableSchema> storedParents) {
         Map<String, SchemaResolver> resolvers = new LinkedHashMap<>();
         for (int index = 0; index < layouts.size(); index++) {
             LoadManifest.Table table = manifest.tables().get(index);
@@ -95,7 +96,19 @@ public final class SchemaResolver {
                         .toList());
             }
         }
-        return resolvers.values().stream().map(SchemaResolver::createSchema).toList();
+        return resolvers.values().stream()
+                .map(resolver -> {
+                    TableSchema parent = storedParents.get(resolver.getParent());
+                    if (parent == null) {
+                        return resolver.createSchema(resolver.getParent());
+                    }
+                    resolveParentIdTypes(
+                            parent.name(),
+                            parent.columns().get(parent.idColumn()).type(),
+                            List.of(resolver));
+                    return resolver.createSchema(parent.name());
+                })
+                .toList();
     }
 
     private void applyOverride(LoadManifest.Column override) {
@@ -147,15 +160,19 @@ public final class SchemaResolver {
 
     /** Gives this table's ID and its children's parent IDs comparable types: all integers, or all VARCHAR. */
     private void resolveIdTypes(List<SchemaResolver> children) {
-        DataType parentType = resolveIdType(requireNonNull(table.idColumn()), DataType.BIGINT);
+        resolveParentIdTypes(
+                table.name().text(), resolveIdType(requireNonNull(table.idColumn()), DataType.BIGINT), children);
+    }
+
+    private static void resolveParentIdTypes(String parentName, DataType parentType, List<SchemaResolver> children) {
         for (SchemaResolver child : children) {
             DataType childType = child.resolveIdType(requireNonNull(child.table.idColumn()), parentType);
             if ((childType == DataType.VARCHAR) != (parentType == DataType.VARCHAR)) {
                 int column = child.findColumn(child.table.idColumn());
                 if (child.overriddenColumns.contains(column)) {
                     throw requireNonNull(child.table.idColumn())
-                            .createError("the parent ID is " + childType + ", but the ID of "
-                                    + table.name().text() + " is " + parentType);
+                            .createError("the parent ID is " + childType + ", but the ID of " + parentName + " is "
+                                    + parentType);
                 }
                 child.setType(column, parentType);
             }
@@ -215,7 +232,7 @@ public final class SchemaResolver {
         return column;
     }
 
-    private TableSchema createSchema() {
+    private TableSchema createSchema(String parentName) {
         int ownIdColumn = resolveOwnId();
         int idColumn = findColumn(table.idColumn());
         int raColumn = resolveCoordinate(table.raColumn());
@@ -236,7 +253,7 @@ public final class SchemaResolver {
                 idColumn,
                 raColumn,
                 decColumn,
-                getParent(),
+                parentName,
                 0,
                 List.of(),
                 ownIdColumn);

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** HEALPix cells of mixed orders that tile the sky; a chunk's ID is its rank. Indexes are of order 29. Immutable. */
 public final class ChunkMap {
@@ -22,6 +24,13 @@ public final class ChunkMap {
     /** {@code starts} holds each chunk's first index, ascending from 0. */
     public ChunkMap(long[] starts) {
         this.starts = starts.clone();
+    }
+
+    public static ChunkMap fromManifest(ReleaseManifest manifest) {
+        return new ChunkMap(IntStream.range(0, manifest.getChunkCount())
+                .mapToObj(manifest::getChunk)
+                .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))
+                .toArray());
     }
 
     public List<Long> getStarts() {

@@ -39,7 +39,7 @@ public final class ReleaseRouter implements ChunkRouter {
     private static final int KEYS_PER_REQUEST = 2048;
 
     private static final LoadingCache<ReleaseManifest, ChunkMap> CHUNK_MAPS =
-            Caffeine.newBuilder().weakKeys().maximumSize(16).build(ReleaseRouter::createChunkMap);
+            Caffeine.newBuilder().weakKeys().maximumSize(16).build(ChunkMap::fromManifest);
 
     private final QueryManifests manifests;
     private final KeyLocator locator;
@@ -122,12 +122,5 @@ public final class ReleaseRouter implements ChunkRouter {
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
-    }
-
-    public static ChunkMap createChunkMap(ReleaseManifest manifest) {
-        return new ChunkMap(IntStream.range(0, manifest.getChunkCount())
-                .mapToObj(manifest::getChunk)
-                .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))
-                .toArray());
     }
 }

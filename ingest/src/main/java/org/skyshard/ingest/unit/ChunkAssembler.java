@@ -54,6 +54,21 @@ final class ChunkAssembler {
     /** Also writes the tables' ID index entries to the unit's output. */
     void writeTables() {
         TableSchema schema = phase.getTable(table);
+        if (phase.isStored(table)) {
+            phase.getStoredParents().readRows(phase, schema.name(), chunk, rows -> {
+                writer.addStoredRows(schema.name(), rows);
+                IntStream.range(0, rows.rowCount()).forEach(row -> parents.add(rows.getColumn(0), row));
+            });
+        } else {
+            writeParents(schema);
+        }
+        for (int child : phase.findChildren(table)) {
+            writeChildren(child);
+        }
+        index.flushEntries();
+    }
+
+    private void writeParents(TableSchema schema) {
         try (StableSorter sorter = sortByPosition(chunk)) {
             writer.writeTable(
                     schema.name(),
@@ -66,10 +81,6 @@ final class ChunkAssembler {
         try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
         }
-        for (int child : phase.findChildren(table)) {
-            writeChildren(child);
-        }
-        index.flushEntries();
     }
 
     private StableSorter sortByPosition(int partition) {

@@ -12,9 +12,10 @@ import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.exchange.task.UnindexedIds;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.partition.ChunkPlanner;
 import org.skyshard.ingest.proto.DuplicateId;
 import org.skyshard.ingest.proto.Phase;
@@ -73,7 +74,10 @@ final class IdChecker {
         long digest = 0;
         for (int number = 0; number < indexes.size(); number++) {
             long key = IdKeys.getKey(values, number);
-            if (indexes.getLong(number) == Positions.NO_INDEX) {
+            if (phase.isStored(table) && number >= parentSources.size()) {
+                ChunkMap chunks = phase.getChunks();
+                indexes.set(number, chunks.getStart(UnindexedIds.getChunk(key, chunks.getChunkCount())));
+            } else if (indexes.getLong(number) == Positions.NO_INDEX) {
                 indexes.set(number, Positions.getArbitraryIndex(key));
             }
             sampler.add(key, indexes.getLong(number), byteCounts.getLong(number));
@@ -115,7 +119,8 @@ final class IdChecker {
         for (int row = 0; row < rows.rowCount(); row++) {
             int number = addId(parentIds, row, Math.abs(lengths[row]) * rowBytes);
             if (number < parentSources.size()) {
-                attachedRowCount += Math.abs(lengths[row]);
+                attachedRowCount +=
+                        parentSources.getLong(number) == StoredParents.ORPHAN_SOURCE ? 0 : Math.abs(lengths[row]);
             } else if (cells[row] != KeyReader.NO_CHILD_CELL) {
                 indexes.set(
                         number,
@@ -141,11 +146,7 @@ final class IdChecker {
             byteCounts.elements()[number] += byteCount;
             return number;
         }
-        if (column instanceof IntColumn integers) {
-            idValues.appendLong(integers.values()[row]);
-        } else {
-            idValues.appendRow(column, row);
-        }
+        IdTable.appendId(column, row, idValues);
         indexes.add(Positions.NO_INDEX);
         byteCounts.add(byteCount);
         return number;

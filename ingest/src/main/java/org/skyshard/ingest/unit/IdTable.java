@@ -3,6 +3,7 @@ package org.skyshard.ingest.unit;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
@@ -40,6 +41,15 @@ final class IdTable {
         return ids instanceof BytesColumn text
                 ? strings.getInt(getString(text, row))
                 : integers.get(getInteger(ids, row));
+    }
+
+    /** Appends an ID to a builder of type BIGINT or VARCHAR. */
+    static void appendId(ColumnVector ids, int row, ColumnBuilder target) {
+        if (ids instanceof BytesColumn) {
+            target.appendRow(ids, row);
+        } else {
+            target.appendLong(getInteger(ids, row));
+        }
     }
 
     private static long getInteger(ColumnVector ids, int row) {

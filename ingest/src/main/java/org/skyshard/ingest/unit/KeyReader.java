@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.skyshard.common.DataType;
-import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
@@ -42,7 +40,7 @@ final class KeyReader {
     KeyReader(LoadPhase phase, UnitRequest unit) {
         this.phase = phase;
         this.unit = unit;
-        keys = projectKeys(phase.getTable(unit.getTable()));
+        keys = phase.getTable(unit.getTable()).selectKeyColumns();
         sampler = new PositionSampler(phase);
     }
 
@@ -99,26 +97,7 @@ final class KeyReader {
                         new LongColumn(lengths, null)));
     }
 
-    private static long getCell(long index, int order) {
+    static long getCell(long index, int order) {
         return index >>> 2 * (Healpix.MAX_ORDER - order);
-    }
-
-    private static TableSchema projectKeys(TableSchema table) {
-        List<ColumnSchema> columns = IntStream.of(table.idColumn(), table.raColumn(), table.decColumn())
-                .filter(column -> column != TableSchema.NO_COLUMN)
-                .mapToObj(table.columns()::get)
-                .toList();
-        boolean hasPosition = columns.size() > 1;
-        return new TableSchema(
-                table.name(),
-                table.kind(),
-                "",
-                columns,
-                0,
-                hasPosition ? 1 : TableSchema.NO_COLUMN,
-                hasPosition ? 2 : TableSchema.NO_COLUMN,
-                table.parent(),
-                0,
-                List.of());
     }
 }

@@ -27,9 +27,11 @@ public final class LoadPhase {
     private final List<TableSchema> tables;
     private final ChunkMap chunks;
     private final ShuffleReader input;
+    private final StoredParents storedParents;
     private final Supplier<CatalogGenerator> generator;
 
-    public LoadPhase(PhaseContext context, ShuffleReader input) {
+    public LoadPhase(PhaseContext context, ShuffleReader input, StoredParents storedParents) {
+        this.storedParents = storedParents;
         this.context = context;
         this.input = input;
         tables = context.getTablesList().stream()
@@ -68,6 +70,7 @@ public final class LoadPhase {
 
     int[] findIndexedTables() {
         return IntStream.range(0, tables.size())
+                .filter(table -> !isStored(table))
                 .filter(table -> context.getTables(table).getIndexShardCount() > 0)
                 .toArray();
     }
@@ -116,6 +119,15 @@ public final class LoadPhase {
     void readTablePartition(Phase phase, int table, int partition, ShuffleReader.BlockConsumer consumer) {
         TablePlan plan = context.getTables(table);
         input.readPartition(phase, plan.getFirstUnit(), plan.getEndUnit(), partition, consumer);
+    }
+
+    /** Returns true for a table of the release to which value-added tables belong. */
+    boolean isStored(int table) {
+        return context.getTables(table).getStored();
+    }
+
+    StoredParents getStoredParents() {
+        return storedParents;
     }
 
     ChunkMap getChunks() {

@@ -145,10 +145,16 @@ public final class UnitRunner {
             case INSPECT ->
                 InputSplits.inspectFiles(
                         request, phase.getTable(request.getTable()).columns());
-            case READ_KEYS -> new KeyReader(phase, request).readKeys(output, resources);
+            case READ_KEYS ->
+                phase.isStored(request.getTable())
+                        ? phase.getStoredParents().readKeys(phase, request, output, resources)
+                        : new KeyReader(phase, request).readKeys(output, resources);
             case CHECK_IDS -> new IdChecker(phase, request, resources).checkIds(output);
             case ASSIGN_CHUNKS -> ParentChunks.assignChunks(phase, request, output);
-            case ROUTE_ROWS -> new RowRouter(phase, request).routeRows(output, resources);
+            case ROUTE_ROWS ->
+                phase.isStored(request.getTable())
+                        ? UnitResult.getDefaultInstance()
+                        : new RowRouter(phase, request).routeRows(output, resources);
             case GROUP_INDEX -> new ShuffledRows(phase, resources).groupIndexEntries(request, output);
             case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
             case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,7 +141,8 @@ class ManifestTest {
                                         .getFiles(0)
                                         .getColumns()))
                                 .toList())
-                        .toList());
+                        .toList(),
+                Map.of());
     }
 
     private Path writeFile(String name, String text) throws IOException {

@@ -38,6 +38,8 @@ final class StageGraph {
     /** A join table takes several times the size of its rows, and many queries share the heap. */
     private static final int HEAP_BYTES_PER_ROUTED_BYTE = 64;
 
+    private static final int MAXIMUM_ROUTED_PARTITIONS_PER_TASK = 16;
+
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();
 
@@ -148,7 +150,9 @@ final class StageGraph {
         StageOutput output = StageOutput.newBuilder()
                 .setKind(StageOutput.Kind.CHUNK)
                 .setRouting(routing.toBuilder().setChunkColumn(groupColumns.size() - 1))
-                .setConsumerTaskBytes(context.getWorkerMemoryBytes() / HEAP_BYTES_PER_ROUTED_BYTE)
+                .setConsumerTaskBytes(Math.min(
+                        context.getWorkerMemoryBytes() / HEAP_BYTES_PER_ROUTED_BYTE,
+                        MAXIMUM_ROUTED_PARTITIONS_PER_TASK * options.partitionBytes()))
                 .build();
         return exchange(grouped, output, Distribution.UNPLACED).withColumns(columns);
     }

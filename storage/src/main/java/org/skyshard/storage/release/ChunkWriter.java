@@ -77,6 +77,11 @@ public final class ChunkWriter {
         }
     }
 
+    /** Takes the place of {@link #writeTable} for the next rows of a parent that is stored already. */
+    public void addStoredRows(String table, Batch rows) {
+        getParents(table).addRows(rows);
+    }
+
     public void writeOverlap(String table, BatchSource rows) {
         FileEntry file = writeFile(table, "overlap", ReleaseFiles.CHILD_LAYOUT, rows, ReleaseFiles.NO_OFFSETS, _ -> {});
         if (file != null) {

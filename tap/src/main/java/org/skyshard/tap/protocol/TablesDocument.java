@@ -3,6 +3,7 @@ package org.skyshard.tap.protocol;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import java.util.List;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.VoTableType;
 import org.skyshard.tap.format.XmlText;
@@ -19,7 +20,12 @@ record TablesDocument(boolean tapPlusFlags) {
         for (PublishedSchema schema : schemas) {
             xml.openElement("schema").addElement("name", schema.name()).addElement("description", schema.description());
             for (PublishedSchema.Table table : schema.tables()) {
-                addTable(xml.openElement("table"), table, includeColumns).closeElement("table");
+                // pyvo requests missing columns without the credentials that a personal table needs.
+                addTable(
+                                xml.openElement("table"),
+                                table,
+                                includeColumns || schema.name().equals(SchemaNames.MYDB))
+                        .closeElement("table");
             }
             xml.closeElement("schema");
         }

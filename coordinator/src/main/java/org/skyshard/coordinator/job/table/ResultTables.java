@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job.table;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ForwardingList;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
@@ -95,10 +97,11 @@ final class ResultTables {
     }
 
     UserTables.PinnedTable openTable(JobRecord record, String qualifiedName, Subscription unpinning) {
-        AttachedTable table =
-                record.getByteCount() <= MAXIMUM_ATTACHED_BYTES && record.getRowCount() <= MAXIMUM_ATTACHED_ROW_COUNT
-                        ? loadTable(record, qualifiedName)
-                        : new AttachedTable(describeTable(record, qualifiedName), List.of());
+        TableSchema schema = describeTable(record, qualifiedName);
+        AttachedTable table = schema.estimateBytes(schema.rowCount()) <= MAXIMUM_ATTACHED_BYTES
+                        && schema.rowCount() <= MAXIMUM_ATTACHED_ROW_COUNT
+                ? attachTable(record, qualifiedName)
+                : new AttachedTable(schema, List.of());
         // A refresh runs in the background, because the scheduler that asks for the blocks must not wait.
         LoadingCache<String, ResultBlocks> blocks = Caffeine.newBuilder()
                 .executor(Thread::startVirtualThread)
@@ -110,10 +113,17 @@ final class ResultTables {
     }
 
     TableSchema describeTable(JobRecord record, String name) {
+        JobResult result = files.readResult(record);
+        // A record of version 0.1.0 has no byte count.
+        long byteCount = Math.max(
+                record.getByteCount(),
+                result.getPartsList().stream()
+                        .mapToLong(FileReferenceMessage::getSizeBytes)
+                        .sum());
         return createSchema(
-                record,
+                record.toBuilder().setByteCount(byteCount).build(),
                 name,
-                StoredTables.decodeColumns(files.readResult(record).getColumnsList()));
+                StoredTables.decodeColumns(result.getColumnsList()));
     }
 
     static TableSchema createSchema(JobRecord record, String name, List<ColumnSchema> columns) {
@@ -137,6 +147,16 @@ final class ResultTables {
                 "",
                 record.getRowCount(),
                 Collections.nCopies(columns.size(), statistics));
+    }
+
+    /** The result reads its batches through the cache, so that queued queries retain none beyond the cache's limit. */
+    private AttachedTable attachTable(JobRecord record, String qualifiedName) {
+        return new AttachedTable(loadTable(record, qualifiedName).schema(), new ForwardingList<>() {
+            @Override
+            protected List<Batch> delegate() {
+                return loadTable(record, qualifiedName).batches();
+            }
+        });
     }
 
     private AttachedTable loadTable(JobRecord record, String qualifiedName) {

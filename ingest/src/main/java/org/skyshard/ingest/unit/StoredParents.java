@@ -1,0 +1,127 @@
+package org.skyshard.ingest.unit;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.replica.WorkerReleases;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.ingest.partition.ChunkPlanner;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.shuffle.RowPartitioner;
+import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.file.CorruptFileException;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkColumnReader;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/** Reads the parents of value-added tables from this worker's replicas of their release. Thread-safe. */
+public record StoredParents(WorkerReleases releases, FileStore files) {
+    /** The source of an ID that only orphans of the release have. That of a parent row is 0. */
+    static final long ORPHAN_SOURCE = -1;
+
+    /** READ_KEYS for a stored table. Its output is that of {@link KeyReader}, with the first cell of each ID's chunk. */
+    UnitResult readKeys(LoadPhase phase, UnitRequest unit, UnitFileWriter output, ExecutionContext context)
+            throws IOException {
+        ReleaseManifest manifest = releases.getManifest(phase.getContext().getParentHash());
+        TableSchema keys = phase.getTable(unit.getTable());
+        DataType idType = keys.columns().getFirst().type() == DataType.VARCHAR ? DataType.VARCHAR : DataType.BIGINT;
+        long rowCount = unit.getStoredChunksList().stream()
+                .mapToLong(chunk -> manifest.getRowCount(chunk, keys.name()))
+                .sum();
+        try (RowPartitioner partitioner =
+                phase.createPartitioner(List.of(idType, DataType.BIGINT, DataType.BIGINT), rowCount, output, context)) {
+            for (int chunk : unit.getStoredChunksList()) {
+                context.checkCancelled();
+                ColumnBuilder ids = readIds(manifest, keys.name(), chunk, idType);
+                long[] cells = new long[ids.getRowCount()];
+                Arrays.fill(cells, KeyReader.getCell(phase.getChunks().getStart(chunk), ChunkPlanner.MAXIMUM_ORDER));
+                long[] sources = new long[cells.length];
+                Arrays.fill(sources, manifest.getRowCount(chunk, keys.name()), sources.length, ORPHAN_SOURCE);
+                ColumnVector values = ids.getVector();
+                int[] partitions = new int[cells.length];
+                Arrays.setAll(partitions, row -> phase.getIdPartition(values, row));
+                Batch rows = new Batch(
+                        cells.length, List.of(values, new LongColumn(cells, null), new LongColumn(sources, null)));
+                for (int start = 0; start < cells.length; start += Batch.TARGET_ROW_COUNT) {
+                    int end = Math.min(cells.length, start + Batch.TARGET_ROW_COUNT);
+                    partitioner.addRows(
+                            Batches.gather(rows, IntStream.range(start, end).toArray(), 0, end - start),
+                            Arrays.copyOfRange(partitions, start, end));
+                }
+            }
+            partitioner.finish();
+        }
+        return UnitResult.getDefaultInstance();
+    }
+
+    /** Passes the ID and the position of a stored table's rows in a chunk. */
+    void readRows(LoadPhase phase, String tableName, int chunk, Consumer<Batch> consumer) {
+        ReleaseManifest manifest = releases.getManifest(phase.getContext().getParentHash());
+        TableSchema table = manifest.getSchema().getTable(tableName);
+        readColumns(
+                manifest,
+                manifest.getChunkTable(manifest.getChunk(chunk), tableName).getRows(),
+                List.of(table.idColumn(), table.raColumn(), table.decColumn()),
+                0,
+                consumer);
+    }
+
+    /** Returns the IDs of a chunk's parent rows, and then the distinct parent IDs of its orphans. */
+    private ColumnBuilder readIds(ReleaseManifest manifest, String tableName, int chunk, DataType idType) {
+        ColumnBuilder ids = ColumnBuilder.create(idType);
+        ChunkEntry entry = manifest.getChunk(chunk);
+        readColumns(
+                manifest,
+                manifest.getChunkTable(entry, tableName).getRows(),
+                List.of(manifest.getSchema().getTable(tableName).idColumn()),
+                0,
+                rows -> IntStream.range(0, rows.rowCount())
+                        .forEach(row -> IdTable.appendId(rows.getColumn(0), row, ids)));
+        IdTable orphanIds = new IdTable();
+        for (TableSchema child : manifest.getSchema().tables()) {
+            if (child.parent().equals(tableName)) {
+                ChunkTableEntry part = manifest.getChunkTable(entry, child.name());
+                readColumns(
+                        manifest,
+                        part.getRows(),
+                        List.of(child.idColumn()),
+                        part.getRows().getRowCount() - part.getOrphanCount(),
+                        rows -> appendNewIds(rows, orphanIds, ids));
+            }
+        }
+        return ids;
+    }
+
+    private static void appendNewIds(Batch rows, IdTable knownIds, ColumnBuilder target) {
+        ColumnVector ids = rows.getColumn(0);
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int size = knownIds.getSize();
+            if (!ids.isNull(row) && knownIds.add(ids, row) == size) {
+                IdTable.appendId(ids, row, target);
+            }
+        }
+    }
+
+    private void readColumns(
+            ReleaseManifest manifest, FileEntry file, List<Integer> columns, int firstRow, Consumer<Batch> consumer) {
+        try (ChunkColumnReader reader = new ChunkColumnReader(manifest, files::resolvePath)) {
+            reader.readColumns(file, columns, firstRow, consumer);
+        } catch (CorruptFileException e) {
+            releases.reportDamagedFile(manifest.getHash(), e.getFileName());
+            throw e;
+        }
+    }
+}
