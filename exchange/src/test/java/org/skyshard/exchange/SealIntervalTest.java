@@ -19,7 +19,7 @@ class SealIntervalTest {
                         .build(),
                 true);
         interval.recordPartial(10, stateBytes, Duration.ofSeconds(taskSeconds).toNanos() / 10);
-        return Duration.ofNanos(interval.getNanos()).toMillis();
+        return Duration.ofNanos(interval.getNanos(1)).toMillis();
     }
 
     @Test
@@ -28,6 +28,13 @@ class SealIntervalTest {
         assertThat(computeMillis(4, 20, 0, 0)).isEqualTo(500);
         assertThat(computeMillis(4, 5, 95, 0)).isEqualTo(1500);
         assertThat(computeMillis(1000, 8 * 3600, 0, 0)).isEqualTo(300_000);
+    }
+
+    @Test
+    void growsWithTheTasksOfTheNode() {
+        SealInterval interval = new SealInterval(TaskRequest.getDefaultInstance(), true);
+        assertThat(interval.getNanos(10)).isEqualTo(Duration.ofSeconds(2).toNanos());
+        assertThat(interval.getNanos(300)).isEqualTo(Duration.ofSeconds(9).toNanos());
     }
 
     @Test

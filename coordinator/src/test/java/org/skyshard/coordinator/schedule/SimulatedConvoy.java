@@ -154,7 +154,7 @@ final class SimulatedConvoy {
         for (SimulatedTask rider : riders) {
             executionCount++;
             rider.unsealedUnits.add(nextChunk - 1);
-            if (simulation.nanos - rider.sealNanos > rider.sealInterval.getNanos()) {
+            if (simulation.nanos - rider.sealNanos > rider.sealInterval.getNanos(tasks.size())) {
                 rider.sealPartial();
             }
         }

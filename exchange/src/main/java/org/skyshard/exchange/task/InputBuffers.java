@@ -1,5 +1,7 @@
 package org.skyshard.exchange.task;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
@@ -19,10 +21,14 @@ final class InputBuffers {
     /** A byte is in a network buffer, a message and a decoded batch at once. */
     private static final int COPY_COUNT = 3;
 
+    /** Hundreds of merges become ready at the end of a shared pass. Interleaved, their states would outlive the young generation. */
+    private final StartLimiter startLimiter;
+
     private final Semaphore smallInputs;
     private final Semaphore largeInputs;
 
-    InputBuffers(long limitBytes) {
+    InputBuffers(long limitBytes, int coreCount) {
+startLimiter = new StartLimiter(coreCount);
         int unitCount = (int) (limitBytes / UNIT_BYTES);
         smallInputs = new Semaphore(Math.max(2 * SMALL_UNIT_COUNT, unitCount / 4), true);
         largeInputs = new Semaphore(Math.max(2 * MAXIMUM_UNIT_COUNT, unitCount - unitCount / 4), true);
@@ -39,8 +45,10 @@ final class InputBuffers {
         Semaphore permits = unitCount <= SMALL_UNIT_COUNT ? smallInputs : largeInputs;
         permits.acquireUninterruptibly(unitCount);
         try {
-            task.checkCancelled();
-            work.run();
+            startLimiter.runWork(task.getRequest().getUser(), () -> {
+                task.checkCancelled();
+                work.run();
+            });
         } finally {
             permits.release(unitCount);
         }

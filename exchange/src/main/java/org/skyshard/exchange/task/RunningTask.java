@@ -102,7 +102,7 @@ public final class RunningTask implements FragmentContext {
 
     /** Returns how long a scan should fold chunks into one partial. */
     public long getSealIntervalNanos() {
-        return sealInterval.getNanos();
+        return sealInterval.getNanos(executor.countScanTasks());
     }
 
     /** Waits until no other isolated task runs, and tells the owner that a crash would now be this task's. */

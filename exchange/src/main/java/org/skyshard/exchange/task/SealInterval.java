@@ -16,6 +16,9 @@ public final class SealInterval {
     /** Bounds the rate at which one query's partials reach its owner. */
     private static final long MINIMUM_NANOS_PER_TASK = TimeUnit.MILLISECONDS.toNanos(15);
 
+    /** Each partial builds its state anew, so this bounds the rate at which a worker's old generation fills. */
+    private static final long MINIMUM_NANOS_PER_NODE_TASK = TimeUnit.MILLISECONDS.toNanos(30);
+
     /** A shorter query is cheap to repeat, and seals only to report its progress. */
     private static final long SHORT_QUERY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -49,8 +52,8 @@ public final class SealInterval {
                 elapsedNanos + taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
     }
 
-    public long getNanos() {
-        return nanos;
+    public long getNanos(int nodeTaskCount) {
+        return Math.clamp(nodeTaskCount * MINIMUM_NANOS_PER_NODE_TASK, nanos, MAXIMUM_NANOS);
     }
 
     private long computeNanos(long durationNanos, long stateBytes) {

@@ -53,13 +53,14 @@ public final class TaskExecutor implements AutoCloseable {
     /** A scan task needs about 1 MiB that cannot spill, and as much again for each thread. */
     final Semaphore scanPermits;
 
+    private final int scanPermitCount;
     private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
     private final InteractiveLane interactiveLane;
-    private final ScanStarter scanStarter;
+    private final StartLimiter scanStarter;
     private final ExecutorService stageThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
     private final BackgroundTask heartbeats = new BackgroundTask(
@@ -81,12 +82,10 @@ public final class TaskExecutor implements AutoCloseable {
         int coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
         this.tables = tables;
-        this.scanPermits = new Semaphore(
-                Math.max(
-                        MINIMUM_SCAN_PERMIT_COUNT,
-                        (int) (configuration.memoryBytes() >> 20) / (1 + configuration.coreCount())),
-                true);
-        this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4);
+        this.scanPermitCount = Math.max(
+                MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
+        this.scanPermits = new Semaphore(scanPermitCount, true);
+        this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(configuration, counters, membership, channels, replicatedFiles, scopes);
         // Each concurrent unit needs a useful share of the query's memory.
@@ -94,7 +93,7 @@ public final class TaskExecutor implements AutoCloseable {
         this.scopeExpiry =
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
         this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
-        this.scanStarter = new ScanStarter(coreCount, stageThreads);
+        this.scanStarter = new StartLimiter(coreCount);
         heartbeats.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
@@ -129,7 +128,7 @@ public final class TaskExecutor implements AutoCloseable {
                 task.finish(false);
             });
         } else if (task.getStage().getKind() == Stage.Kind.CHUNKS && !request.hasMaintenance()) {
-            scanStarter.submitStart(request.getUser(), work);
+            scanStarter.submitWork(request.getUser(), work, stageThreads);
         } else {
             stageThreads.execute(work);
         }
@@ -215,6 +214,10 @@ public final class TaskExecutor implements AutoCloseable {
             });
             task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
         }
+    }
+
+    int countScanTasks() {
+        return scanPermitCount - scanPermits.availablePermits();
     }
 
     void removeTask(RunningTask task) {

@@ -196,7 +196,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             long nanos = System.nanoTime();
             int scannedCount = countScannedChunks(nanos);
             boolean finished = scannedCount == chunks.length;
-            if (finished || (scannedCount > sealedCount && nanos - sealNanos > sealInterval.getNanos())) {
+            if (finished || (scannedCount > sealedCount && nanos - sealNanos > sealInterval.getNanos(1))) {
                 Partial partial = createPartial(
                         request, output, Arrays.copyOfRange(chunks, sealedCount, scannedCount), inlineByteLimit);
                 inlineByteLimit -= partial.getHolderId().isEmpty() ? partial.getByteCount() : 0;
