@@ -64,6 +64,10 @@ public final class NodeHealth {
         counters.registerGauge("silent_nodes", probeStartNanos::size);
     }
 
+    public NodeInfo getLocalNode() {
+        return localNode;
+    }
+
     public StalledWorkers getStalledWorkers() {
         return stalledWorkers;
     }

@@ -254,15 +254,7 @@ public final class QueryRunner {
                     stageChunks, membership.getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
             RpcEnvironment environment = new RpcEnvironment(
-                    configuration,
-                    membership,
-                    channels,
-                    health,
-                    localExecutor,
-                    workerLoads,
-                    inlineBudget,
-                    hedgeDelay,
-                    query.user());
+                    configuration, membership, channels, health, localExecutor, workerLoads, inlineBudget, hedgeDelay);
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),
@@ -270,7 +262,9 @@ public final class QueryRunner {
                     query.plan().getStagesList().stream()
                             .map(query.sources()::createStageSource)
                             .toList(),
-                    interactive);
+                    interactive,
+                    query.user(),
+                    health.getLocalNode().getProcessName());
             QueryExecution execution = new QueryExecution(
                     specification,
                     interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),

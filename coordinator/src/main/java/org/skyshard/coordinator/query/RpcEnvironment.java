@@ -48,7 +48,6 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final WorkerLoads workerLoads;
     private final InlineBudget inlineBudget;
     private final HedgeDelay hedgeDelay;
-    private final String user;
     private final long creationNanos = System.nanoTime();
     private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
 
@@ -60,9 +59,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
             TaskExecutor localExecutor,
             WorkerLoads workerLoads,
             InlineBudget inlineBudget,
-            HedgeDelay hedgeDelay,
-            String user) {
-        this.user = user;
+            HedgeDelay hedgeDelay) {
         this.inlineBudget = inlineBudget;
         this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
@@ -152,8 +149,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public Runnable startTask(Task task, TaskRequest stageRequest) {
-        TaskRequest request = stageRequest.toBuilder().setUser(user).build();
+    public Runnable startTask(Task task, TaskRequest request) {
         if (task.getNodeId().equals(getLocalNodeId())) {
             return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
         }

@@ -11,13 +11,16 @@ import org.skyshard.plan.QueryPlan;
  *
  * @param stageChunks by stage ID, for each stage of kind CHUNKS
  * @param sources by stage ID
+ * @param owner the process name of this coordinator
  */
 public record QuerySpecification(
         QueryKey key,
         QueryPlan plan,
         Map<Integer, StageChunks> stageChunks,
         List<StageSource> sources,
-        boolean interactive) {
+        boolean interactive,
+        String user,
+        String owner) {
     /** Describes a query that reads only one release. */
     public QuerySpecification(
             QueryKey key,
@@ -33,7 +36,9 @@ public record QuerySpecification(
                 stageChunks,
                 Collections.nCopies(
                         plan.getStagesCount(), new StageSource(releaseName, List.of(manifestHash), replicas, null)),
-                interactive);
+                interactive,
+                "",
+                "");
     }
 
     StageSource getSource(StageExecution stage) {

@@ -46,6 +46,7 @@ record SchedulerContext(
                 .setQuery(query.key())
                 .setManifestHash(query.getSource(stage).getManifestHash())
                 .addAllOtherManifestHashes(Iterables.skip(query.getSource(stage).manifestHashes(), 1))
+                .setUser(query.user())
                 .setStageId(stage.id)
                 .setInteractive(query.interactive());
     }

@@ -1,6 +1,9 @@
 package org.skyshard.coordinator.schedule;
 
 import com.google.common.base.Preconditions;
+import com.google.common.graph.Traverser;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -14,6 +17,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
 
@@ -28,6 +32,7 @@ final class TaskRequests {
     private final QuerySpecification query;
     private final StageExecution stage;
     private final ByteString encodedStage;
+    private final ByteString outputKey;
     private final int taskCount;
     private final double inlineBytesPerUnit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
@@ -40,6 +45,10 @@ final class TaskRequests {
         this.query = context.query();
         this.stage = stage;
         this.encodedStage = stage.stage.toByteString();
+        this.outputKey =
+                stage.isChunkStage() && !query.interactive() && query.key().getEpoch() > 0
+                        ? computeOutputKey()
+                        : ByteString.EMPTY;
         this.taskCount = taskCount;
         this.inlineBytesPerUnit = (double) computeInlineBytes(context, stage)
                 / Math.max(
@@ -57,6 +66,26 @@ final class TaskRequests {
                 INLINE_BYTES_PER_STAGE / copyCount - stage.getInlineBytes(),
                 0,
                 context.environment().getInlineBudget().computeGrantBytes() / copyCount);
+    }
+
+    /** Hashes everything on which the rows of a chunk depend, so that tasks of different owners can replace each other. */
+    private ByteString computeOutputKey() {
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(query.key().getId() + query.getSource(stage).manifestHashes())
+                .putBytes(query.plan().toByteArray())
+                .putInt(stage.id);
+        for (StageExecution producer :
+                Traverser.<StageExecution>forGraph(consumer -> consumer.inputs).breadthFirst(stage.inputs)) {
+            hasher.putLong(producer.consumedChecksum);
+            // A table that the owner supplies, such as one of TAP_SCHEMA, can differ when the next owner reads it
+            // again.
+            if (producer.stage.getKind() == Stage.Kind.SINGLE
+                    && Stages.streamScans(producer.stage).findAny().isPresent()) {
+                producer.getOutput().forEach(partial -> hasher.putUnencodedChars(partial.getName()));
+            }
+        }
+        return ByteString.copyFrom(hasher.hash().asBytes());
     }
 
     TaskRequest createRequest(RoaringBitmap units) {
@@ -77,6 +106,9 @@ final class TaskRequests {
                 ? units
                 : RoaringBitmap.bitmapOf(
                         units.stream().map(unit -> unit / groupSize).toArray());
+        if (!outputKey.isEmpty() && !request.getIsolated()) {
+            request.setOutputKey(outputKey).setOwner(query.owner());
+        }
         for (StageExecution input : stage.inputs) {
             boolean routed = Stages.hasChunkOutput(input.stage);
             boolean partitioned = input.stage.getOutput().getKind() != StageOutput.Kind.GATHER && !routed;

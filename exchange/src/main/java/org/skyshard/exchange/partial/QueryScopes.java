@@ -207,7 +207,7 @@ public final class QueryScopes {
     }
 
     /** Returns no job during an outage of the coordinators or the metadata quorum. */
-    private Set<String> selectEndedJobs(List<String> jobIds) {
+    public Set<String> selectEndedJobs(List<String> jobIds) {
         try {
             List<NodeInfo> coordinators = membership.getCoordinators();
             if (coordinators.isEmpty()) {

@@ -1,7 +1,5 @@
 package org.skyshard.exchange.task;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
@@ -28,7 +26,7 @@ final class InputBuffers {
     private final Semaphore largeInputs;
 
     InputBuffers(long limitBytes, int coreCount) {
-startLimiter = new StartLimiter(coreCount);
+        startLimiter = new StartLimiter(coreCount);
         int unitCount = (int) (limitBytes / UNIT_BYTES);
         smallInputs = new Semaphore(Math.max(2 * SMALL_UNIT_COUNT, unitCount / 4), true);
         largeInputs = new Semaphore(Math.max(2 * MAXIMUM_UNIT_COUNT, unitCount - unitCount / 4), true);

@@ -239,7 +239,9 @@ public final class RunningTask implements FragmentContext {
     }
 
     private void stopSupersededTask() {
-        fail(new SkyshardException(ErrorCode.CONFLICT, "the query has a newer owner"));
+        if (request.getOutputKey().isEmpty()) {
+            fail(new SkyshardException(ErrorCode.CONFLICT, "the query has a newer owner"));
+        }
     }
 
     /** Runs the listener when the task stops, or now if it has. */

@@ -31,6 +31,7 @@ import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
 
@@ -61,6 +62,8 @@ public final class TaskExecutor implements AutoCloseable {
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
     private final InteractiveLane interactiveLane;
     private final StartLimiter scanStarter;
+    private final AdoptableTasks adoptableTasks;
+    private final OrphanMonitor orphanMonitor;
     private final ExecutorService stageThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("stage"));
     private final BackgroundTask heartbeats = new BackgroundTask(
@@ -82,8 +85,8 @@ public final class TaskExecutor implements AutoCloseable {
         int coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
         this.tables = tables;
-        this.scanPermitCount = Math.max(
-                MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
+        this.scanPermitCount =
+                Math.max(MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
         this.scanPermits = new Semaphore(scanPermitCount, true);
         this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
         this.chunkRunner = chunkRunner;
@@ -94,6 +97,12 @@ public final class TaskExecutor implements AutoCloseable {
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
         this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
         this.scanStarter = new StartLimiter(coreCount);
+        this.adoptableTasks = new AdoptableTasks(
+                this::submitTask,
+                new MemoryBudget(configuration.memoryBytes() / 32, null),
+                Thread::startVirtualThread,
+                counters.getCounter("adopted_chunks"));
+        this.orphanMonitor = new OrphanMonitor(adoptableTasks, scopes, membership, channels);
         heartbeats.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
@@ -104,6 +113,19 @@ public final class TaskExecutor implements AutoCloseable {
 
     /** Returns the action that cancels the task. The listener must not block; it is called by one thread at a time. */
     public Runnable startTask(TaskRequest request, Consumer<TaskEvent> listener) {
+        if (request.getOutputKey().isEmpty()) {
+            return submitTask(request, listener);
+        }
+        // Records the epoch even if the adopted tasks cover all chunks.
+        scopes.renewLease(request.getQuery());
+        Runnable detachment = adoptableTasks.startTask(request, listener);
+        return () -> {
+            detachment.run();
+            orphanMonitor.requestOwnerCheck();
+        };
+    }
+
+    private Runnable submitTask(TaskRequest request, Consumer<TaskEvent> listener) {
         RunningTask task;
         try {
             if (request.getPlanFormatVersion() != PlanTypes.FORMAT_VERSION) {
@@ -234,6 +256,7 @@ public final class TaskExecutor implements AutoCloseable {
 
     @Override
     public void close() {
+        orphanMonitor.close();
         heartbeats.close();
         scopeExpiry.close();
         interactiveLane.close();

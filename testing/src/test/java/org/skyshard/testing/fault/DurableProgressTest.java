@@ -42,6 +42,11 @@ class DurableProgressTest {
             assertThat(losses.jobCounters()).containsKey("revoked_chunks").doesNotContainKey("reset_chunks");
             assertThat(losses.answers()).isEqualTo(restarts.answers());
 
+            Measurement takeover = run.measureFaults(0.2, List.of(Scenario.KILLED_COORDINATOR));
+            System.out.println(takeover);
+            assertThat(run.readCounters().findValues("adopted_chunks")).anyMatch(count -> count.asLong() > 0);
+            assertThat(takeover.answers()).isEqualTo(restarts.answers());
+
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(run.getCluster().listNodeIds(NodeRole.WORKER))
                             .flatMap(id -> NodeDisks.listFiles(run.getCluster()
