@@ -89,6 +89,9 @@ final class BytesColumnBuilder extends ColumnBuilder {
 
     /** Replaces the {@code count} source codes after the last row by this builder's, and advances the row count. */
     private void translateCodes(BytesDictionary source, int count) {
+        if (!deduplicates && count <= source.size() && source.size() > 0) {
+            dictionary.reserveEntries(count, (int) ((long) source.offsets()[source.size()] * count / source.size()));
+        }
         if (source != translatedDictionary && source.size() <= 4L * count + 16) {
             if (translation.length < source.size()) {
                 translation = new int[source.size()];

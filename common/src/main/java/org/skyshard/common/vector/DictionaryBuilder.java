@@ -55,27 +55,32 @@ final class DictionaryBuilder {
         return data.length + (long) Integer.BYTES * (offsets.length + slots.length);
     }
 
-    private int append(byte[] source, int offset, int length) {
-        int start = offsets[size];
-        int end = Math.addExact(start, length);
+    void reserveEntries(int entryCount, int byteCount) {
+        int end = Math.addExact(offsets[size], byteCount);
         if (end > data.length) {
             data = Arrays.copyOf(data, (int) Math.max(end, Math.min(Integer.MAX_VALUE - 64, data.length * 3L / 2)));
         }
-        if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, offsets.length + (offsets.length >> 1));
+        if (size + entryCount >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, Math.max(size + entryCount + 1, offsets.length + (offsets.length >> 1)));
         }
-        System.arraycopy(source, offset, data, start, length);
-        offsets[size + 1] = end;
+    }
+
+    private int append(byte[] source, int offset, int length) {
+        reserveEntries(1, length);
+        int start = offsets[size];
+        ByteWords.copyBytes(source, offset, data, start, length);
+        offsets[size + 1] = start + length;
         return size++;
     }
 
     private int findSlot(byte[] source, int offset, int length) {
-        int hash = length;
-        for (int index = 0; index < length; index++) {
-            hash = (hash + source[offset + index]) * 0x9E3779B1;
+        long hash = length;
+        for (int index = 0; index < length; index += Long.BYTES) {
+            hash += ByteWords.readWord(source, offset + index, offset + length);
+            hash = (hash ^ hash >>> Integer.SIZE) * 0x9E3779B97F4A7C15L;
         }
         int mask = slots.length - 1;
-        int slot = hash >>> Integer.numberOfLeadingZeros(mask);
+        int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask));
         while (slots[slot] != 0
                 && !Arrays.equals(
                         data, offsets[slots[slot] - 1], offsets[slots[slot]], source, offset, offset + length)) {

@@ -12,6 +12,8 @@ final class QueryClassifier {
     /** About 100 ms of one core. */
     private static final double MAXIMUM_ROW_COUNT = 5_000_000;
 
+    private static final long MAXIMUM_UNPRUNED_ROW_COUNT = 300_000;
+
     private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
 
     /** A chunk is on one disk, which needs 130 ms for this at 125 MiB/s. */
@@ -34,6 +36,7 @@ final class QueryClassifier {
             StageChunks chunks = stageChunks.get(id);
             if (chunks != null && !(stage.hasRowLimit() && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT)) {
                 if (stage.getConstraintsCount() == 0
+                        || readsMostRows(query, stage, chunks)
                         || chunks.estimatedByteCount()
                                 > MAXIMUM_BYTES_PER_CHUNK * Math.max(1, countChunks(stage, chunks))
                         || (!chunks.isLookup() && countChunks(stage, chunks) > MAXIMUM_CHUNK_COUNT)) {
@@ -53,6 +56,19 @@ final class QueryClassifier {
                     .sum();
         }
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
+    }
+
+    /** An interactive task has one thread, so constraints that prune little leave a scan much faster. */
+    private static boolean readsMostRows(PreparedQuery query, Stage stage, StageChunks chunks) {
+        return chunks.estimatedRowCount() > MAXIMUM_UNPRUNED_ROW_COUNT
+                && !chunks.isLookup()
+                && Stages.getRoutedInputs(stage).isEmpty()
+                && 2 * chunks.estimatedRowCount()
+                        > Stages.streamScans(stage)
+                                .filter(scan -> scan.getSource() != Scan.Source.REPLICATED)
+                                .mapToLong(
+                                        scan -> query.getTable(scan.getTable()).rowCount())
+                                .sum();
     }
 
     /** Estimates the work of one of a query's tasks, as a sum of rows and bytes read. */

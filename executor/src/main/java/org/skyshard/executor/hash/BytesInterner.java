@@ -1,6 +1,7 @@
 package org.skyshard.executor.hash;
 
 import java.util.Arrays;
+import org.skyshard.common.vector.ByteWords;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.executor.operator.ArrayLease;
 

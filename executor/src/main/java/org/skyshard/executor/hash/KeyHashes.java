@@ -27,7 +27,8 @@ public final class KeyHashes {
     public static void hashRows(List<ColumnVector> keys, int[] rows, int count, long[] hashes) {
         Arrays.fill(hashes, 0, count, 0);
         for (ColumnVector key : keys) {
-            combineColumn(key, rows, count, hashes);
+            addColumn(key, rows, count, hashes);
+            mixHashes(hashes, count);
         }
     }
 
@@ -50,59 +51,57 @@ public final class KeyHashes {
         return Double.doubleToLongBits(value + 0.0);
     }
 
-    private static void combineColumn(ColumnVector key, int[] rows, int count, long[] hashes) {
+    private static void addColumn(ColumnVector key, int[] rows, int count, long[] hashes) {
         switch (key) {
             case IntColumn(int[] values, long[] nulls)
             when nulls == null -> {
                 for (int i = 0; i < count; i++) {
                     hashes[i] = addWord(hashes[i], values[rows[i]]);
                 }
-                mixHashes(hashes, count);
             }
             case LongColumn(long[] values, long[] nulls)
             when nulls == null -> {
                 for (int i = 0; i < count; i++) {
                     hashes[i] = addWord(hashes[i], values[rows[i]]);
                 }
-                mixHashes(hashes, count);
             }
             case IntColumn column -> {
                 for (int i = 0; i < count; i++) {
-                    hashes[i] = combineWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : column.values()[rows[i]]);
+                    hashes[i] = addWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : column.values()[rows[i]]);
                 }
             }
             case LongColumn column -> {
                 for (int i = 0; i < count; i++) {
-                    hashes[i] = combineWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : column.values()[rows[i]]);
+                    hashes[i] = addWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : column.values()[rows[i]]);
                 }
             }
-            case FloatColumn column -> {
+            case FloatColumn(float[] values) -> {
                 for (int i = 0; i < count; i++) {
-                    hashes[i] = combineWord(hashes[i], getNormalizedBits(column.values()[rows[i]]));
+                    hashes[i] = addWord(hashes[i], getNormalizedBits(values[rows[i]]));
                 }
             }
-            case DoubleColumn column -> {
+            case DoubleColumn(double[] values) -> {
                 for (int i = 0; i < count; i++) {
-                    hashes[i] = combineWord(hashes[i], getNormalizedBits(column.values()[rows[i]]));
+                    hashes[i] = addWord(hashes[i], getNormalizedBits(values[rows[i]]));
                 }
             }
             case BooleanColumn column -> {
                 for (int i = 0; i < count; i++) {
                     long word = column.isTrue(rows[i]) ? 1 : 0;
-                    hashes[i] = combineWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : word);
+                    hashes[i] = addWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : word);
                 }
             }
             case DecimalColumn column -> {
                 for (int i = 0; i < count; i++) {
                     long word = column.low()[rows[i]] + column.high()[rows[i]] * GOLDEN_RATIO;
-                    hashes[i] = combineWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : word);
+                    hashes[i] = addWord(hashes[i], column.isNull(rows[i]) ? NULL_WORD : word);
                 }
             }
-            case BytesColumn column -> combineBytes(column, rows, count, hashes);
+            case BytesColumn column -> addBytes(column, rows, count, hashes);
         }
     }
 
-    private static void combineBytes(BytesColumn column, int[] rows, int count, long[] hashes) {
+    private static void addBytes(BytesColumn column, int[] rows, int count, long[] hashes) {
         BytesDictionary dictionary = column.dictionary();
         long[] entryHashes = new long[dictionary.size() < count ? dictionary.size() : 0];
         for (int code = 0; code < entryHashes.length; code++) {
@@ -114,12 +113,8 @@ public final class KeyHashes {
             if (code != BytesColumn.NULL_CODE) {
                 word = code < entryHashes.length ? entryHashes[code] : hashEntry(dictionary, code);
             }
-            hashes[i] = combineWord(hashes[i], word);
+            hashes[i] = addWord(hashes[i], word);
         }
-    }
-
-    private static long combineWord(long hash, long word) {
-        return mixBits(addWord(hash, word));
     }
 
     private static long addWord(long hash, long word) {

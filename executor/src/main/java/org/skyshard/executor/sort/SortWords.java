@@ -3,6 +3,7 @@ package org.skyshard.executor.sort;
 import java.util.Arrays;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.ByteWords;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
@@ -11,7 +12,6 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.hash.ByteWords;
 import org.skyshard.plan.SortKey;
 
 /**

@@ -79,7 +79,7 @@ public final class Estimator {
             return Math.min(
                     1, SKY_SKEW * Math.pow(Math.sin(Math.toRadians(distance.getMaximumRadius(relation)) / 2), 2));
         }
-        if (isComparisonWithDefault(relation, call)) {
+        if (isComparisonWithDefault(relation, call) || isSelfComparison(call)) {
             return DEFAULT_SELECTIVITY;
         }
         return switch (call.function()) {
@@ -103,6 +103,10 @@ public final class Estimator {
             case IN_SAMPLE -> Constant.getNumber(call.getArgument(2));
             default -> DEFAULT_SELECTIVITY;
         };
+    }
+
+    private static boolean isSelfComparison(Call call) {
+        return call.arguments().size() == 2 && call.getArgument(0).equals(call.getArgument(1));
     }
 
     /** Zero is usually the most frequent value of a flag or count column, however many others it has. */

@@ -1,6 +1,8 @@
 package org.skyshard.executor.kernel.text;
 
+import java.util.Arrays;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.kernel.Kernel;
@@ -46,16 +48,27 @@ public final class StringKernels {
             if (text.isAscii()) {
                 builder.appendBytes(text.data, text.start, text.end);
             } else {
-                int[] codePoints = text.toString()
-                        .codePoints()
-                        .map(toUpper ? Character::toUpperCase : Character::toLowerCase)
-                        .toArray();
-                builder.appendString(new String(codePoints, 0, codePoints.length));
+                appendConvertedText(text, toUpper, builder);
             }
             return true;
         });
         result.invertLetterCase(toUpper ? 'a' : 'A');
         return result.buildColumn();
+    }
+
+    /** Leaves the ASCII letters unchanged. */
+    private static void appendConvertedText(Utf8Text text, boolean toUpper, TextBuilder builder) {
+        String value = text.toString();
+        StringBuilder converted = new StringBuilder(value.length());
+        for (int index = 0; index < value.length(); ) {
+            int codePoint = value.codePointAt(index);
+            converted.appendCodePoint(
+                    codePoint < 0x80
+                            ? codePoint
+                            : toUpper ? Character.toUpperCase(codePoint) : Character.toLowerCase(codePoint));
+            index += Character.charCount(codePoint);
+        }
+        builder.appendString(converted.toString());
     }
 
     private static Operation createText(Kernel kernel) {
@@ -80,18 +93,25 @@ public final class StringKernels {
     }
 
     private static ColumnVector concatenateTexts(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        return transformRows(arguments[0], rowCount, output, (text, row, builder) -> {
-            for (ColumnVector argument : arguments) {
-                if (argument.isNull(row)) {
-                    return false;
-                }
+        BytesColumn[] parts = Arrays.copyOf(arguments, arguments.length, BytesColumn[].class);
+        TextBuilder builder = new TextBuilder(rowCount, output);
+        for (int row = 0; row < rowCount; row++) {
+            boolean hasNull = false;
+            for (BytesColumn part : parts) {
+                hasNull |= part.isNull(row);
             }
-            for (ColumnVector argument : arguments) {
-                text.readRow(argument, row);
-                builder.appendBytes(text.data, text.start, text.end);
+            if (hasNull) {
+                builder.appendNullRow();
+                continue;
             }
-            return true;
-        });
+            for (BytesColumn part : parts) {
+                int[] offsets = part.dictionary().offsets();
+                int code = part.codes()[row];
+                builder.appendBytes(part.dictionary().data(), offsets[code], offsets[code + 1]);
+            }
+            builder.finishRow();
+        }
+        return builder.buildColumn();
     }
 
     /** A negative start counts from the end, and a negative length extends to the left. */

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.ByteWords;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.executor.kernel.VectorBuffer;
@@ -18,6 +19,8 @@ public final class TextBuilder {
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 16 << 20, 256 << 20);
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final long LOW_BITS = 0x0101010101010101L;
 
     private final VectorBuffer output;
     private final int[] codes;
@@ -42,7 +45,7 @@ public final class TextBuilder {
         if (length > data.length - byteCount) {
             growData((long) byteCount + length);
         }
-        System.arraycopy(source, start, data, byteCount, length);
+        ByteWords.copyBytes(source, start, data, byteCount, length);
         byteCount += length;
     }
 
@@ -57,10 +60,16 @@ public final class TextBuilder {
 
     /** Changes the case of the 26 ASCII letters from {@code firstLetter} on, in all rows so far. */
     void invertLetterCase(int firstLetter) {
-        byte[] bytes = data;
-        for (int offset = 0, end = byteCount; offset < end; offset++) {
-            int index = bytes[offset] - firstLetter;
-            bytes[offset] ^= (byte) ((~index & index - 26) >> 31 & ('a' - 'A'));
+        if (byteCount > data.length - Long.BYTES) {
+            data = Arrays.copyOf(data, byteCount + Long.BYTES);
+        }
+        for (int offset = 0; offset < byteCount; offset += Long.BYTES) {
+            long word = (long) LONGS.get(data, offset);
+            // Each addition sets the high bit of the bytes from one limit on.
+            long lowBits = word & ~Utf8Text.HIGH_BITS;
+            long letters =
+                    (lowBits + (0x80 - firstLetter) * LOW_BITS) & ~(lowBits + (0x80 - 26 - firstLetter) * LOW_BITS);
+            LONGS.set(data, offset, word ^ (letters & ~word & Utf8Text.HIGH_BITS) >>> 2);
         }
     }
 

@@ -2,11 +2,14 @@ package org.skyshard.executor.kernel.text;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.skyshard.common.vector.ByteWords;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 
 /** A reusable view of one VARCHAR value: the UTF-8 bytes {@code data[start, end)}. */
 final class Utf8Text {
+    static final long HIGH_BITS = 0x8080808080808080L;
+
     byte[] data = {};
     int start;
     int end;
@@ -25,18 +28,20 @@ final class Utf8Text {
     }
 
     boolean isAscii() {
-        int bits = 0;
-        for (int offset = start; offset < end; offset++) {
-            bits |= data[offset];
+        long bits = 0;
+        for (int offset = start; offset < end; offset += Long.BYTES) {
+            bits |= ByteWords.readWord(data, offset, end);
         }
-        return bits >= 0;
+        return (bits & HIGH_BITS) == 0;
     }
 
     /** Returns the number of code points before {@code endOffset}. */
     int countCodePoints(int endOffset) {
-        int count = 0;
-        for (int offset = start; offset < endOffset; offset++) {
-            count += isContinuation(data[offset]) ? 0 : 1;
+        int count = endOffset - start;
+        for (int offset = start; offset < endOffset; offset += Long.BYTES) {
+            long word = ByteWords.readWord(data, offset, endOffset);
+            // A continuation byte starts with the bits 10.
+            count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
         }
         return count;
     }

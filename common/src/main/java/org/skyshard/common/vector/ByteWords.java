@@ -1,12 +1,15 @@
-package org.skyshard.executor.hash;
+package org.skyshard.common.vector;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Reads byte strings eight bytes at a time. */
+/** Reads and copies byte strings eight bytes at a time. */
 public final class ByteWords {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** Up to this length, calling the general copy routine costs more than the copy. */
+    private static final int MAXIMUM_WORD_COPY_BYTES = 64;
 
     private ByteWords() {}
 
@@ -18,6 +21,19 @@ public final class ByteWords {
             return (long) LONGS.get(data, start) & ~(-1L << halfShift << halfShift);
         }
         return readLastWord(data, start, end);
+    }
+
+    /** As {@link System#arraycopy} between different arrays, but it may also overwrite the seven bytes after the target range. */
+    public static void copyBytes(byte[] source, int start, byte[] target, int targetStart, int length) {
+        if (length > MAXIMUM_WORD_COPY_BYTES
+                || start + length > source.length - Long.BYTES
+                || targetStart + length > target.length - Long.BYTES) {
+            System.arraycopy(source, start, target, targetStart, length);
+            return;
+        }
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            LONGS.set(target, targetStart + offset, (long) LONGS.get(source, start + offset));
+        }
     }
 
     private static long readLastWord(byte[] data, int start, int end) {
