@@ -62,5 +62,6 @@ every `double` field for eight bytes.
 loses data. Escaping all backslashes would alter ordinary text such as `\alpha`. Only quoted values have escapes, which is reversible and
 leaves most values unchanged.
 
-**Load balancers.** The first test through a round-robin proxy showed that `release load` fails there, since only the accepting
-coordinator knows a load's progress. The load itself continues. The error message and the manual now say to use one coordinator's URL.
+**Load balancers.** The first test through a round-robin proxy showed that `release load` failed there, since only the accepting
+coordinator knows a load's progress. The response now names that coordinator, and any other forwards a poll to it. Asking all
+coordinators instead could return the final status of an earlier load of the same name.

@@ -20,6 +20,7 @@ import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.SynchronousQueries;
+import org.skyshard.coordinator.release.LoadStatusRouter;
 import org.skyshard.coordinator.release.ReleaseService;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.task.TaskExecutor;
@@ -36,6 +37,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final JobManager jobs;
     private final ClusterQueries runningQueries;
     private final ReleaseService releases;
+    private final LoadStatusRouter loadStatuses;
     private final List<BackgroundTask> periodicTasks;
 
     public CoordinatorNode(ClusterRuntime runtime) {
@@ -121,6 +123,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 runtime.getMetadataStore(),
                 runtime.getReplicatedFiles(),
                 runtime.getReleaseCatalog());
+        this.loadStatuses = new LoadStatusRouter(
+                runtime.getLocalNode().id(), runtime.getMembership(), runtime.getChannels(), releases);
         this.periodicTasks = List.of(
                 new BackgroundTask("clock synchronization", Duration.ofSeconds(3), clock::synchronize),
                 new BackgroundTask(
@@ -153,6 +157,7 @@ public final class CoordinatorNode implements AutoCloseable {
         runtime.getServer().addService(new TaskService(localExecutor));
         runtime.getServer().addService(peerService);
         runtime.getServer().addService(runningQueries);
+        runtime.getServer().addService(loadStatuses);
         preparer.warmUp();
         router.start();
         periodicTasks.forEach(BackgroundTask::startWithRun);
@@ -165,6 +170,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public ReleaseService getReleaseService() {
         return releases;
+    }
+
+    public LoadStatusRouter getLoadStatusRouter() {
+        return loadStatuses;
     }
 
     public RunningQueryService getRunningQueryService() {

@@ -91,7 +91,7 @@ public final class TapServer implements AutoCloseable {
                         coordinator.getJobService()),
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
-                        new ReleaseRoutes(coordinator.getReleaseService())));
+                        new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
     }
 
     private Router createRouter(

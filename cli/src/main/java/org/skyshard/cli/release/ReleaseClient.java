@@ -1,6 +1,7 @@
 package org.skyshard.cli.release;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Strings;
 import java.io.InputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -91,7 +92,12 @@ public final class ReleaseClient implements AutoCloseable {
             progressListener.accept(status);
             try {
                 Thread.sleep(POLL_INTERVAL);
-                status = sendRequest("GET", "/admin/loads/" + encodeSegment(status.release()), null, LoadStatus.class);
+                status = sendRequest(
+                        "GET",
+                        "/admin/loads/" + encodeSegment(status.release()) + "?coordinator="
+                                + encodeSegment(Strings.nullToEmpty(status.coordinator())),
+                        null,
+                        LoadStatus.class);
             } catch (InterruptedException | SkyshardException e) {
                 SkyshardException failure = SkyshardException.classify(e);
                 throw new SkyshardException(

@@ -11,6 +11,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.coordinator.release.LoadStatusRouter;
 import org.skyshard.coordinator.release.ReleaseContents;
 import org.skyshard.coordinator.release.ReleaseService;
 import org.skyshard.tap.http.Access;
@@ -30,20 +31,30 @@ public final class ReleaseRoutes implements Routes {
     }
 
     private final ReleaseService releases;
+    private final LoadStatusRouter statuses;
 
-    public ReleaseRoutes(ReleaseService releases) {
+    public ReleaseRoutes(ReleaseService releases, LoadStatusRouter statuses) {
         this.releases = releases;
+        this.statuses = statuses;
     }
 
     @Override
     public void addRoutes(Router router) {
-        addRoute(router, "POST", "/admin/loads", call -> releases.startLoad(readBody(call, LoadRequest.class)));
+        addRoute(
+                router,
+                "POST",
+                "/admin/loads",
+                call -> statuses.markLocal(releases.startLoad(readBody(call, LoadRequest.class))));
         addRoute(
                 router,
                 "POST",
                 "/admin/generations",
-                call -> releases.startGeneration(readBody(call, GenerateRequest.class)));
-        addRoute(router, "GET", "/admin/loads/{name}", call -> releases.getLoadStatus(getName(call)));
+                call -> statuses.markLocal(releases.startGeneration(readBody(call, GenerateRequest.class))));
+        addRoute(
+                router,
+                "GET",
+                "/admin/loads/{name}",
+                call -> statuses.fetchStatus(getName(call), call.getParameters().getValue("COORDINATOR")));
         addRoute(router, "GET", "/admin/releases", _ -> releases.listReleases());
         addRoute(router, "GET", "/admin/releases/{name}", call -> readContents(call, ReleaseContents::getSummary));
         addRoute(

@@ -65,7 +65,8 @@ class ProxiedConsoleTest {
                 directory.resolve("cluster"), 1, 2, 2, Map.of("http.configuration", file.toString()));
         proxy.startForwarding(List.of(cluster.getUrl(0), cluster.getUrl(1)));
         Credentials credentials = Credentials.createBearer(createToken("admin", "operators", TOKEN_LIFETIME));
-        try (TapClient operator = new TapClient(cluster.getUrl(0), credentials)) {
+        try (TapClient operator =
+                new TapClient(proxy.getUrl(), credentials.withTrustedCertificates(directory.resolve("tls/ca.crt")))) {
             SampleReleases.publishLabels(operator, directory);
         }
     }
