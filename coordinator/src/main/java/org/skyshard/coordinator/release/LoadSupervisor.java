@@ -106,9 +106,7 @@ final class LoadSupervisor implements AutoCloseable {
         LoadJob job = jobs.get(name);
         if (job == null) {
             throw new SkyshardException(
-                    ErrorCode.NOT_FOUND,
-                    "this coordinator has not loaded release " + name
-                            + " since it started (behind a load balancer, use the URL of one coordinator)");
+                    ErrorCode.NOT_FOUND, "this coordinator has not loaded release " + name + " since it started");
         }
         return job.getStatus();
     }
