@@ -1,0 +1,2 @@
+/** A node's store of immutable files, and the interfaces to other nodes' stores. */
+package org.skyshard.cluster.file;

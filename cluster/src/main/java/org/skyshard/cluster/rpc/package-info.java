@@ -1,0 +1,2 @@
+/** The gRPC server and channels. */
+package org.skyshard.cluster.rpc;

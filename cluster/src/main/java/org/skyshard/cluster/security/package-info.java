@@ -1,0 +1,2 @@
+/** The certificates with which nodes authenticate each other. */
+package org.skyshard.cluster.security;

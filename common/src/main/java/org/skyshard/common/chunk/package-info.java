@@ -1,0 +1,2 @@
+/** The interfaces through which the executor reads tables. */
+package org.skyshard.common.chunk;

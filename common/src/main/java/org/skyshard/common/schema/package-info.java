@@ -1,0 +1,2 @@
+/** Schemas and statistics of releases, tables and columns. */
+package org.skyshard.common.schema;

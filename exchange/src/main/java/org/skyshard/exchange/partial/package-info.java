@@ -1,0 +1,2 @@
+/** Writes, stores and fetches partial results. */
+package org.skyshard.exchange.partial;

@@ -1,0 +1,2 @@
+/** Runs a node's tasks. */
+package org.skyshard.exchange.task;

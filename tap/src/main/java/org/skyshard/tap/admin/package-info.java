@@ -1,0 +1,2 @@
+/** The HTTP routes for operators. */
+package org.skyshard.tap.admin;
