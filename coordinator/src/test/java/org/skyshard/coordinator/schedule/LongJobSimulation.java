@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -59,7 +60,11 @@ final class LongJobSimulation {
     final Map<String, SimulatedConvoy> workers = new LinkedHashMap<>();
     long nanos;
 
-    private final Random random;
+    /** Sees each request before its worker does. */
+BiConsumer<String, TaskRequest> requestListener = (_, _) -> {};
+
+private final QueryPlan plan;
+private final Random random;
     private final List<List<String>> replicas = new ArrayList<>();
     private final Map<String, RoaringBitmap> chunksByWorker = new HashMap<>();
     private final Queue<Runnable> messages = new ArrayDeque<>();
@@ -67,20 +72,24 @@ final class LongJobSimulation {
     private final InlineBudget inlineBudget = new InlineBudget(1 << 30);
     private int maximumRequestBytes;
 
-    LongJobSimulation(long seed) {
+    LongJobSimulation(long seed) { this(seed, WORKER_COUNT, createDefaultPlan()); }
+
+/** {@code plan} has a scan stage and its consumer. */
+LongJobSimulation(long seed, int workerCount, QueryPlan plan) {
+this.plan = plan;
         random = new Random(seed);
-        List<String> ids = IntStream.range(0, WORKER_COUNT)
+        List<String> ids = IntStream.range(0, workerCount)
                 .mapToObj("worker-%03d"::formatted)
                 .toList();
         ids.forEach(id -> workers.put(id, new SimulatedConvoy(this, id)));
         for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
             // As in production, the second replicas of a worker's chunks are spread evenly over its peers.
-            int peer = chunk / WORKER_COUNT % SCATTER_WIDTH;
+            int peer = chunk / workerCount % SCATTER_WIDTH;
             int distance = (1 + peer / 2) * (1 + peer / 2) * (peer % 2 == 0 ? 1 : -1);
             replicas.add(List.of(
-                    ids.get(chunk % WORKER_COUNT),
-                    ids.get(Math.floorMod(chunk + distance, WORKER_COUNT)),
-                    ids.get(Math.floorMod(chunk - distance, WORKER_COUNT))));
+                    ids.get(chunk % workerCount),
+                    ids.get(Math.floorMod(chunk + distance, workerCount)),
+                    ids.get(Math.floorMod(chunk - distance, workerCount))));
             for (String id : replicas.getLast()) {
                 chunksByWorker.computeIfAbsent(id, _ -> new RoaringBitmap()).add(chunk);
             }
@@ -134,16 +143,7 @@ final class LongJobSimulation {
                 maximumTaskCount);
     }
 
-    private SimulatedConvoy chooseWorker() {
-        List<SimulatedConvoy> candidates =
-                workers.values().stream().filter(SimulatedConvoy::isUp).toList();
-        return candidates.get(random.nextInt(candidates.size()));
-    }
-
-    private final class Job implements SchedulerEnvironment, ChunkReplicas {
-        final QueryExecution execution;
-
-        Job(String id) {
+    private static QueryPlan createDefaultPlan() {
             QueryPlan.Builder plan = QueryPlan.newBuilder();
             plan.addStagesBuilder()
                     .setKind(Stage.Kind.CHUNKS)
@@ -153,10 +153,23 @@ final class LongJobSimulation {
                     .setKind(Stage.Kind.PARTITIONS)
                     .setUnitCount(PARTITION_COUNT)
                     .setRoot(PlanNode.newBuilder().setStageInput(StageInput.getDefaultInstance()));
+return plan.build();
+}
+
+private SimulatedConvoy chooseWorker() {
+        List<SimulatedConvoy> candidates =
+                workers.values().stream().filter(SimulatedConvoy::isUp).toList();
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private final class Job implements SchedulerEnvironment, ChunkReplicas {
+        final QueryExecution execution;
+
+        Job(String id) {
             execution = new QueryExecution(
                     new QuerySpecification(
                             QueryKey.newBuilder().setId(id).setEpoch(1).build(),
-                            plan.build(),
+                            plan,
                             "dr1",
                             "hash",
                             Map.of(
@@ -172,7 +185,8 @@ final class LongJobSimulation {
 
         @Override
         public Runnable startTask(Task task, TaskRequest request) {
-            maximumRequestBytes = Math.max(maximumRequestBytes, request.getSerializedSize());
+            requestListener.accept(task.getNodeId(), request);
+maximumRequestBytes = Math.max(maximumRequestBytes, request.getSerializedSize());
             return workers.get(task.getNodeId())
                     .startTask(
                             request,
