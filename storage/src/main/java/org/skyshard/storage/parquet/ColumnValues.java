@@ -31,12 +31,7 @@ record ColumnValues(DataType type, ColumnVector vector) {
 
     /** Stores the words of the non-NULL rows consecutively, and sets those rows' bits in {@code validity}. */
     void extractWords(int rowCount, long[] words, long[] validity) {
-if (tryCopyFloatingPointWords(rowCount, words)) {
-Arrays.fill(validity, 0, rowCount >>> 6, -1);
-if (rowCount % Long.SIZE != 0) { validity[rowCount >>> 6] = -1L >>> -rowCount; }
-return;
-}
-int count = 0;
+        int count = 0;
         for (int first = 0; first < rowCount; first += Long.SIZE) {
             int end = Math.min(rowCount, first + Long.SIZE);
             long valid = ~copyWords(first, end, words, count - first) & -1L >>> -(end - first);
@@ -51,30 +46,7 @@ int count = 0;
         }
     }
 
-    /** Returns true for a floating-point column without NULLs. The compiler vectorizes these loops, unlike those that build a bitmap. */
-private boolean tryCopyFloatingPointWords(int rowCount, long[] words) {
-if (vector instanceof FloatColumn(float[] values)) {
-int signs = 0;
-for (int row = 0; row < rowCount; row++) {
-int bits = Float.floatToRawIntBits(values[row]);
-words[row] = bits;
-signs |= FLOAT_INFINITY - (bits & Integer.MAX_VALUE);
-}
-return signs >= 0;
-}
-if (vector instanceof DoubleColumn(double[] values)) {
-long signs = 0;
-for (int row = 0; row < rowCount; row++) {
-long bits = Double.doubleToRawLongBits(values[row]);
-words[row] = bits;
-signs |= DOUBLE_INFINITY - (bits & Long.MAX_VALUE);
-}
-return signs >= 0;
-}
-return false;
-}
-
-/** Copies the words of at most 64 rows to {@code words[row + shift]}, and returns their NULL bits. */
+    /** Copies the words of at most 64 rows to {@code words[row + shift]}, and returns their NULL bits. */
     private long copyWords(int first, int end, long[] words, int shift) {
         long nullBits = 0;
         switch (vector) {
