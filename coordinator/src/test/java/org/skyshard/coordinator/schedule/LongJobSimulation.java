@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.schedule;
 
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -61,10 +61,10 @@ final class LongJobSimulation {
     long nanos;
 
     /** Sees each request before its worker does. */
-BiConsumer<String, TaskRequest> requestListener = (_, _) -> {};
+    BiConsumer<String, TaskRequest> requestListener = (_, _) -> {};
 
-private final QueryPlan plan;
-private final Random random;
+    private final QueryPlan plan;
+    private final Random random;
     private final List<List<String>> replicas = new ArrayList<>();
     private final Map<String, RoaringBitmap> chunksByWorker = new HashMap<>();
     private final Queue<Runnable> messages = new ArrayDeque<>();
@@ -72,11 +72,13 @@ private final Random random;
     private final InlineBudget inlineBudget = new InlineBudget(1 << 30);
     private int maximumRequestBytes;
 
-    LongJobSimulation(long seed) { this(seed, WORKER_COUNT, createDefaultPlan()); }
+    LongJobSimulation(long seed) {
+        this(seed, WORKER_COUNT, createDefaultPlan());
+    }
 
-/** {@code plan} has a scan stage and its consumer. */
-LongJobSimulation(long seed, int workerCount, QueryPlan plan) {
-this.plan = plan;
+    /** {@code plan} has a scan stage and its consumer. */
+    LongJobSimulation(long seed, int workerCount, QueryPlan plan) {
+        this.plan = plan;
         random = new Random(seed);
         List<String> ids = IntStream.range(0, workerCount)
                 .mapToObj("worker-%03d"::formatted)
@@ -144,19 +146,19 @@ this.plan = plan;
     }
 
     private static QueryPlan createDefaultPlan() {
-            QueryPlan.Builder plan = QueryPlan.newBuilder();
-            plan.addStagesBuilder()
-                    .setKind(Stage.Kind.CHUNKS)
-                    .setRoot(PlanNode.newBuilder().setScan(Scan.getDefaultInstance()))
-                    .setOutput(StageOutput.newBuilder().setKind(StageOutput.Kind.HASH));
-            plan.addStagesBuilder()
-                    .setKind(Stage.Kind.PARTITIONS)
-                    .setUnitCount(PARTITION_COUNT)
-                    .setRoot(PlanNode.newBuilder().setStageInput(StageInput.getDefaultInstance()));
-return plan.build();
-}
+        QueryPlan.Builder plan = QueryPlan.newBuilder();
+        plan.addStagesBuilder()
+                .setKind(Stage.Kind.CHUNKS)
+                .setRoot(PlanNode.newBuilder().setScan(Scan.getDefaultInstance()))
+                .setOutput(StageOutput.newBuilder().setKind(StageOutput.Kind.HASH));
+        plan.addStagesBuilder()
+                .setKind(Stage.Kind.PARTITIONS)
+                .setUnitCount(PARTITION_COUNT)
+                .setRoot(PlanNode.newBuilder().setStageInput(StageInput.getDefaultInstance()));
+        return plan.build();
+    }
 
-private SimulatedConvoy chooseWorker() {
+    private SimulatedConvoy chooseWorker() {
         List<SimulatedConvoy> candidates =
                 workers.values().stream().filter(SimulatedConvoy::isUp).toList();
         return candidates.get(random.nextInt(candidates.size()));
@@ -186,7 +188,7 @@ private SimulatedConvoy chooseWorker() {
         @Override
         public Runnable startTask(Task task, TaskRequest request) {
             requestListener.accept(task.getNodeId(), request);
-maximumRequestBytes = Math.max(maximumRequestBytes, request.getSerializedSize());
+            maximumRequestBytes = Math.max(maximumRequestBytes, request.getSerializedSize());
             return workers.get(task.getNodeId())
                     .startTask(
                             request,
