@@ -152,7 +152,14 @@ public final class PlanRunner implements FragmentContext {
                     }
                 }
             }
-            instances.forEach(FragmentInstance::flush);
+            for (FragmentInstance instance : instances.subList(1, instances.size())) {
+                if (instance.hasMergeableState() && random.nextBoolean()) {
+                    var _ = instance.flushInto(instances.getFirst());
+                } else {
+                    instance.flush();
+                }
+            }
+            instances.getFirst().flush();
         } finally {
             instances.forEach(FragmentInstance::close);
         }

@@ -20,7 +20,7 @@ import org.skyshard.plan.PlanNode;
  * groups for a table to reduce the input, and the plan allows it, the rows pass unaggregated, which is smaller than a state
  * for each. Frequent keys are still aggregated, so that they do not overload their partitions.
  */
-final class PartialAggregateOperator implements Operator {
+public final class PartialAggregateOperator implements Operator {
     private static final long MAXIMUM_BYTES = 48 << 20;
 
     /** The limit for a table whose keys recur only after more groups than {@link #MAXIMUM_BYTES} hold. */
@@ -46,6 +46,9 @@ final class PartialAggregateOperator implements Operator {
     private GroupStates states;
     private @Nullable Bypass bypass;
     private long rowsUntilRetry;
+
+    /** Receives the emitted states instead of the downstream operator. */
+    private @Nullable PartialAggregateOperator mergeTarget;
 
     private record Bypass(OperandLayout operands, FrequentKeys frequentKeys) {}
 
@@ -102,6 +105,36 @@ final class PartialAggregateOperator implements Operator {
         memory.close();
     }
 
+    /** Lists of values do not shrink when they are merged, and neither do keys that hardly recur. */
+    public boolean isMergeable() {
+        return bypass == null && layout.getStates().stream().noneMatch(StateDefinition::isValueList);
+    }
+
+    /**
+     * Runs {@code flush}, and merges the states that it emits into another thread's operator of the same node. Returns false
+     * if that stopped because most groups were new there.
+     */
+    public boolean redirectStates(PartialAggregateOperator target, Runnable flush) {
+        mergeTarget = target;
+        try {
+            flush.run();
+            return mergeTarget != null;
+        } finally {
+            mergeTarget = null;
+        }
+    }
+
+    /** Returns false if further states should not be merged. */
+    private boolean mergeStates(RowBatch batch) {
+        int previousCount = states.getGroupCount();
+        states.mergeStates(batch);
+        if (states.getRetainedBytes() > EXTENDED_BYTES || !memory.tryResize(states.getRetainedBytes())) {
+            emitStates();
+            return false;
+        }
+        return 4L * (states.getGroupCount() - previousCount) <= 3L * batch.getRowCount();
+    }
+
     private boolean reducesBy(int rowsPerGroup) {
         return states.getRowCount() >= (long) rowsPerGroup * states.getGroupCount();
     }
@@ -139,7 +172,13 @@ final class PartialAggregateOperator implements Operator {
     }
 
     private void emitStates() {
-        states.writeStates(batch -> downstream.consume(new PlainRowBatch(batch)));
+        states.writeStates(batch -> {
+            if (mergeTarget == null) {
+                downstream.consume(new PlainRowBatch(batch));
+            } else if (!mergeTarget.mergeStates(new PlainRowBatch(batch))) {
+                mergeTarget = null;
+            }
+        });
         states = new GroupStates(layout);
         memory.close();
     }

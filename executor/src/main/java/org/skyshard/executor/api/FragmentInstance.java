@@ -11,6 +11,15 @@ public interface FragmentInstance extends AutoCloseable {
     /** Emits the state of the folding operators. The output is then complete for all units and slices executed. */
     void flush();
 
+    /** Returns true if {@link #flushInto} can reduce the output. */
+    boolean hasMergeableState();
+
+    /**
+     * As {@link #flush}, but merges aggregate states into another instance of the fragment with the same sink, which the calling
+     * thread also owns. Returns false if the two had too few groups in common, and the remaining states went to the sink.
+     */
+    boolean flushInto(FragmentInstance target);
+
     /** Returns the failure that {@link SharedScan} caught for this instance. Its output is then invalid. */
     @Nullable
     SkyshardException getFailure();

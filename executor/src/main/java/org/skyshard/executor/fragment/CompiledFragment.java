@@ -16,6 +16,7 @@ import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.executor.output.RangeBoundaries;
 import org.skyshard.executor.output.RoutingOperator;
+import org.skyshard.executor.sort.SharedTopNBound;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
@@ -27,6 +28,11 @@ import org.skyshard.plan.ValueType;
 public final class CompiledFragment implements Fragment {
     private final Stage stage;
     private final FragmentContext context;
+
+    /** The root, or the input of a root that is a projection. */
+    private final PlanNode lastOperator;
+
+    private final @Nullable SharedTopNBound topNBound;
     /** Modified only in prepare, which the caller orders before every instance. */
     private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
 
@@ -38,6 +44,9 @@ public final class CompiledFragment implements Fragment {
                 .setRoot(new ParentJoinRewriter(new ViewPlan(stage, context)).rewriteTree(stage.getRoot()))
                 .build();
         this.context = context;
+        PlanNode root = this.stage.getRoot();
+        lastOperator = root.hasProject() ? root.getInputs(0) : root;
+        topNBound = stage.getKind() == Stage.Kind.CHUNKS ? SharedTopNBound.createBound(lastOperator) : null;
     }
 
     @Override
@@ -88,6 +97,11 @@ public final class CompiledFragment implements Fragment {
     @Nullable
     JoinBuild findSharedBuild(PlanNode join) {
         return sharedBuilds.get(join);
+    }
+
+    @Nullable
+    SharedTopNBound findTopNBound(PlanNode sort) {
+        return sort.equals(lastOperator) ? topNBound : null;
     }
 
     private void createSharedBuilds(PlanNode node) {

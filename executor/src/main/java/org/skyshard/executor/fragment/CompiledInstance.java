@@ -2,9 +2,11 @@ package org.skyshard.executor.fragment;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.executor.aggregate.PartialAggregateOperator;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
@@ -49,6 +51,28 @@ public final class CompiledInstance implements FragmentInstance {
         for (Pipeline pipeline : pipelines) {
             pipeline.head().flush();
         }
+    }
+
+    @Override
+    public boolean hasMergeableState() {
+        return findPartialAggregate()
+                .filter(PartialAggregateOperator::isMergeable)
+                .isPresent();
+    }
+
+    @Override
+    public boolean flushInto(FragmentInstance target) {
+        return findPartialAggregate()
+                .orElseThrow()
+                .redirectStates(
+                        ((CompiledInstance) target).findPartialAggregate().orElseThrow(), this::flush);
+    }
+
+    private Optional<PartialAggregateOperator> findPartialAggregate() {
+        return operators.stream()
+                .filter(PartialAggregateOperator.class::isInstance)
+                .map(PartialAggregateOperator.class::cast)
+                .findFirst();
     }
 
     @Override

@@ -96,7 +96,7 @@ final class PipelineBuilder {
         return switch (node.getKindCase()) {
             case AGGREGATE -> AggregateOperators.create(node, context, downstream);
             case WINDOW -> WindowOperators.create(node, context, downstream);
-            case SORT -> SortOperator.create(node, context, downstream);
+            case SORT -> new SortOperator(node, fragment.findTopNBound(node), context, downstream);
             case RANK_FILTER -> new RankFilterOperator(node, context, downstream);
             case LIMIT -> LimitOperator.create(node, context, downstream);
             case EXPAND -> ExpandOperator.create(node, context, downstream);

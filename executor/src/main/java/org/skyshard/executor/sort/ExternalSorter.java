@@ -35,17 +35,22 @@ public final class ExternalSorter implements AutoCloseable {
     private @Nullable BatchSource output;
 
     public ExternalSorter(List<DataType> types, List<SortKey> keys, ExecutionContext context) {
-        this(types, keys, Long.MAX_VALUE, context);
+        this(types, keys, Long.MAX_VALUE, null, context);
     }
 
     /** The output starts with the first {@code rowLimit} rows, which is positive; later rows may be missing. */
-    public ExternalSorter(List<DataType> types, List<SortKey> keys, long rowLimit, ExecutionContext context) {
+    ExternalSorter(
+            List<DataType> types,
+            List<SortKey> keys,
+            long rowLimit,
+            @Nullable SharedTopNBound sharedBound,
+            ExecutionContext context) {
         this.types = types;
         this.keys = keys;
         this.rowLimit = rowLimit;
         this.context = context;
         memory = new MemoryReservation(context.getMemory());
-        filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys, rowLimit);
+        filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys, rowLimit, sharedBound);
         buffer = new BatchBuilder(types);
     }
 

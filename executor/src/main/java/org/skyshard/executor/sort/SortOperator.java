@@ -1,6 +1,7 @@
 package org.skyshard.executor.sort;
 
 import com.google.common.math.LongMath;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
@@ -20,16 +21,19 @@ public final class SortOperator implements Operator {
     private final long endRow;
     private final ExternalSorter sorter;
 
-    private SortOperator(PlanNode node, ExecutionContext context, Operator downstream) {
+    /** @param sharedBound that of all operators of this node in a task, if it has one */
+    public SortOperator(
+            PlanNode node, @Nullable SharedTopNBound sharedBound, ExecutionContext context, Operator downstream) {
         sort = node.getSort();
         this.context = context;
         this.downstream = downstream;
         endRow = sort.hasLimit() ? LongMath.saturatedAdd(sort.getOffset(), sort.getLimit()) : Long.MAX_VALUE;
-        sorter = new ExternalSorter(PlanTypes.getOutputTypes(node), sort.getKeysList(), Math.max(1, endRow), context);
+        sorter = new ExternalSorter(
+                PlanTypes.getOutputTypes(node), sort.getKeysList(), Math.max(1, endRow), sharedBound, context);
     }
 
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
-        return new SortOperator(node, context, downstream);
+        return new SortOperator(node, null, context, downstream);
     }
 
     @Override

@@ -83,6 +83,11 @@ public final class SortWords {
         };
     }
 
+    /** Returns the floating-point value of an ascending word that is not NULL's. */
+    static double decodeDouble(long word) {
+        return Double.longBitsToDouble(word ^ (word >> 63 & Long.MAX_VALUE));
+    }
+
     private static long encodeDouble(double value) {
         long bits = Double.doubleToRawLongBits(value + 0.0);
         return bits ^ (bits >> 63 & Long.MAX_VALUE);

@@ -19,20 +19,20 @@ final class ThresholdKernels {
     private ThresholdKernels() {}
 
     /**
-     * Sets the bits of rows that certainly follow row 0 of the threshold, and clears the others. Returns false, and
+     * Sets the bits of rows whose prefix certainly exceeds {@code limitPrefix}, and clears the others. Returns false, and
      * writes nothing, if no kernel applies.
      */
-    static boolean markRejectedRows(
-            ColumnVector column, int rowCount, SortKey key, ColumnVector threshold, long[] mask) {
-        if (key.getNullsFirst() || threshold.isNull(0)) {
+    static boolean markRejectedRows(ColumnVector column, int rowCount, SortKey key, long limitPrefix, long[] mask) {
+        if (key.getNullsFirst() || limitPrefix == Long.MAX_VALUE) {
             return false;
         }
         int sign = key.getDescending() ? -1 : 1;
+        double limit = sign * SortWords.decodeDouble(key.getDescending() ? ~limitPrefix : limitPrefix);
         int wordCount = rowCount >>> 6;
         if (column instanceof DoubleColumn(double[] values)) {
-            markDoubles(values, wordCount, sign, sign * ((DoubleColumn) threshold).values()[0], mask);
+            markDoubles(values, wordCount, sign, limit, mask);
         } else if (column instanceof FloatColumn(float[] values)) {
-            markFloats(values, wordCount, sign, sign * ((FloatColumn) threshold).values()[0], mask);
+            markFloats(values, wordCount, sign, (float) limit, mask);
         } else {
             return false;
         }

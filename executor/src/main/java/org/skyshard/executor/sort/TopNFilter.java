@@ -1,6 +1,7 @@
 package org.skyshard.executor.sort;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +19,11 @@ import org.skyshard.plan.SortKey;
 final class TopNFilter {
     private final List<SortKey> keys;
     private final long rowLimit;
-    private @Nullable Threshold threshold;
+    private final @Nullable SharedTopNBound sharedBound;
+    private @Nullable SortedKeys threshold;
 
-    private record Threshold(ColumnVector firstKey, SortedKeys row) {}
-
-    TopNFilter(List<SortKey> keys, long rowLimit) {
+    TopNFilter(List<SortKey> keys, long rowLimit, @Nullable SharedTopNBound sharedBound) {
+        this.sharedBound = sharedBound;
         this.rowLimit = rowLimit;
         this.keys = keys;
     }
@@ -31,7 +32,7 @@ final class TopNFilter {
         List<ColumnVector> columns = keys.stream()
                 .map(key -> Vectors.copyRange(batch.getColumn(key.getColumn()), row, 1))
                 .toList();
-        threshold = new Threshold(columns.getFirst(), new SortedKeys(new Batch(1, columns), keys));
+        threshold = new SortedKeys(new Batch(1, columns), keys);
     }
 
     void clearThreshold() {
@@ -41,20 +42,26 @@ final class TopNFilter {
     /** Returns the selected rows that precede the threshold.  */
     Selection filterRows(RowBatch batch) {
         Selection candidates = batch.getSelection();
-        Threshold limitRow = threshold;
+        long limitPrefix = getLimitPrefix();
         SortKey firstKey = keys.getFirst();
         ColumnVector column = batch.getColumn(firstKey.getColumn());
 
         try (ArrayLease lease = new ArrayLease()) {
             long[] mask = lease.takeLongs(Bitmaps.getWordCount(batch.getRowCount()));
-            if (limitRow != null
-                    && candidates.getCount() * 16L >= batch.getRowCount()
-                    && ThresholdKernels.markRejectedRows(
-                            column, batch.getRowCount(), firstKey, limitRow.firstKey(), mask)) {
+            if (candidates.getCount() * 16L >= batch.getRowCount()
+                    && ThresholdKernels.markRejectedRows(column, batch.getRowCount(), firstKey, limitPrefix, mask)) {
                 candidates = new RowSelection().setDifference(candidates, mask, batch.getRowCount());
             }
-            return candidates.getCount() == 0 ? candidates : filterExactly(batch, candidates, column, limitRow, lease);
+            return candidates.getCount() == 0
+                    ? candidates
+                    : filterExactly(batch, candidates, column, limitPrefix, lease);
         }
+    }
+
+    private long getLimitPrefix() {
+        return Math.min(
+                threshold == null ? Long.MAX_VALUE : threshold.getPrefix(0),
+                sharedBound == null ? Long.MAX_VALUE : sharedBound.getLimitPrefix());
     }
 
     /**
@@ -76,29 +83,25 @@ final class TopNFilter {
     }
 
     private Selection filterExactly(
-            RowBatch batch, Selection candidates, ColumnVector column, @Nullable Threshold limitRow, ArrayLease lease) {
+            RowBatch batch, Selection candidates, ColumnVector column, long limitPrefix, ArrayLease lease) {
         int count = candidates.getCount();
         int[] rows = candidates.getRows();
         long[] prefixes = lease.takeLongs(count);
         int[] survivingRows = lease.takeInts(count);
         SortWords.computePrefixes(column, keys.getFirst(), rows, 0, count, prefixes);
-        long limitPrefix = limitRow == null ? Long.MAX_VALUE : limitRow.row().getPrefix(0);
-        long batchLimitPrefix = findBatchLimit(prefixes, count);
-        // Ties with the batch's own bound are all kept.
-        Threshold tieRow = batchLimitPrefix < limitPrefix ? null : limitRow;
-        limitPrefix = Math.min(limitPrefix, batchLimitPrefix);
-        int survivorCount = 0;
-        int tieCount = 0;
-        for (int index = 0; index < count; index++) {
-            if (prefixes[index] <= limitPrefix) {
-                survivingRows[survivorCount++] = rows[index];
-                tieCount += prefixes[index] == limitPrefix ? 1 : 0;
-            }
+        int survivorCount = retainRows(rows, prefixes, count, limitPrefix, survivingRows);
+        survivorCount = retainRows(
+                survivingRows, prefixes, survivorCount, findBatchLimit(prefixes, survivorCount), survivingRows);
+        if (sharedBound != null && survivorCount > 0) {
+            sharedBound.addPrefixes(prefixes, survivorCount);
+            survivorCount =
+                    retainRows(survivingRows, prefixes, survivorCount, sharedBound.getLimitPrefix(), survivingRows);
         }
-        if (tieRow != null && tieCount > 0) {
+        SortedKeys limitRow = threshold;
+        if (limitRow != null && LongArrayList.wrap(prefixes, survivorCount).contains(limitRow.getPrefix(0))) {
             int candidateCount = survivorCount;
             int[] bounds = lease.takeInts(candidateCount);
-            tieRow.row().findUpperBounds(batch, survivingRows, candidateCount, bounds);
+            limitRow.findUpperBounds(batch, survivingRows, candidateCount, bounds);
             survivorCount = 0;
             for (int index = 0; index < candidateCount; index++) {
                 survivingRows[survivorCount] = survivingRows[index];
@@ -106,5 +109,17 @@ final class TopNFilter {
             }
         }
         return new RowSelection().setRows(survivingRows, survivorCount, batch.getRowCount());
+    }
+
+    /** Moves the prefixes up to {@code limitPrefix} to the front, writes their rows, and returns their count. */
+    private static int retainRows(int[] rows, long[] prefixes, int count, long limitPrefix, int[] retainedRows) {
+        int retainedCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (prefixes[index] <= limitPrefix) {
+                prefixes[retainedCount] = prefixes[index];
+                retainedRows[retainedCount++] = rows[index];
+            }
+        }
+        return retainedCount;
     }
 }

@@ -3,20 +3,25 @@ package org.skyshard.executor.sort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.spill.SpillTestContext;
 import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.Limit;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Sort;
+import org.skyshard.plan.SortKey;
 
 class SortOperatorTest {
     @TempDir
@@ -55,6 +60,66 @@ class SortOperatorTest {
             spilledCount += context.spillFiles.size() > 4 ? 1 : 0;
         }
         assertThat(spilledCount).isGreaterThan(10);
+    }
+
+    @Test
+    void sortsStringsThatDifferAfterLongPrefixesOrInTrailingZeros() {
+        Random random = new Random(1);
+        List<List<Object>> rows = Stream.<List<Object>>generate(() -> List.of("x".repeat(random.nextInt(80))
+                        + "\0".repeat(random.nextInt(9))
+                        + "é".repeat(random.nextInt(2))))
+                .limit(3000)
+                .toList();
+        for (boolean descending : List.of(false, true)) {
+            List<SortKey> keys =
+                    List.of(SortKey.newBuilder().setDescending(descending).build());
+            int[] order = RowSorter.sortRows(Batches.fromRows(List.of(DataType.VARCHAR), rows), keys);
+            assertThat(IntStream.of(order).mapToObj(rows::get).toList())
+                    .isEqualTo(rows.stream()
+                            .sorted(TestRows.createComparator(keys))
+                            .toList());
+        }
+    }
+
+    @Test
+    void sharedBoundDropsRowsOfLaterPartialsButNoneOfTheAnswer() {
+        int emittedCount = 0;
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            Sort.Builder sort = Sort.newBuilder().setLimit(20).setPartial(true);
+            for (int column : List.of(seed % ALL_TYPES.size(), random.nextInt(ALL_TYPES.size()))) {
+                sort.addKeysBuilder()
+                        .setColumn(column)
+                        .setDescending(random.nextBoolean())
+                        .setNullsFirst(random.nextInt(4) == 0);
+            }
+            PlanNode node = TestRows.createNode(ALL_TYPES)
+                    .addInputs(TestRows.createNode(ALL_TYPES))
+                    .setSort(sort)
+                    .build();
+            SharedTopNBound bound = SharedTopNBound.createBound(node);
+            TestRows.Collector collector = new TestRows.Collector(ALL_TYPES);
+            List<List<Object>> input = TestRows.createRows(random, ALL_TYPES, 2000, 1 << 16);
+            for (List<List<Object>> rows : Lists.partition(input, 100)) {
+                try (Operator operator =
+                        new SortOperator(node, bound, new SpillTestContext(directory, 1 << 30), collector)) {
+                    TestRows.pushRows(random, ALL_TYPES, rows, operator);
+                    operator.flush();
+                }
+            }
+            List<List<Object>> emitted = collector.takeRows();
+            emittedCount += emitted.size();
+            verifyOutput(
+                    seed,
+                    sort,
+                    input,
+                    emitted.stream()
+                            .sorted(TestRows.createComparator(sort.getKeysList()))
+                            .limit(20)
+                            .toList());
+        }
+        int unboundedCount = 60 * 20 * 20;
+        assertThat(emittedCount).isLessThan(unboundedCount / 2);
     }
 
     @Test

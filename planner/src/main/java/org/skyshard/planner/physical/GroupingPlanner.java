@@ -160,13 +160,10 @@ final class GroupingPlanner {
     }
 
     private boolean needsPartitions(Relation.Aggregate aggregate, double stateBytes) {
-        double groupCount = estimator.estimateRows(aggregate);
-        // Every scan thread sends a state for each group that it has seen.
-        double stateCount = Math.min(
-                groupCount * stages.getCoreCount(), estimator.estimateRows(aggregate.input()) / STATE_COST_IN_ROWS);
+
         return !aggregate.keys().isEmpty()
                 && (stateBytes > stages.getOptions().gatherBytes()
-                        || Math.max(groupCount, groupCount < 2 * MINIMUM_GROUPS_PER_PARTITION ? 0 : stateCount)
+                        || estimator.estimateRows(aggregate)
                                 > stages.getOptions().getSingleThreadRows());
     }
 

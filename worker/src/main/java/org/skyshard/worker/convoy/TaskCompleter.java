@@ -1,7 +1,6 @@
 package org.skyshard.worker.convoy;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.api.FragmentInstance;
@@ -23,25 +22,14 @@ final class TaskCompleter {
         if (instances.isEmpty()) {
             return List.of(() -> sendPartial(partial));
         }
-        AtomicInteger remainingCount = new AtomicInteger(instances.size());
+        InstanceFlusher flusher = new InstanceFlusher(partial, instances.size());
         return instances.stream()
                 .<Runnable>map(instance -> () -> {
-                    flushInstance(partial, instance);
-                    if (remainingCount.decrementAndGet() == 0) {
+                    if (flusher.flushInstance(instance)) {
                         sendPartial(partial);
                     }
                 })
                 .toList();
-    }
-
-    private static void flushInstance(OpenPartial partial, FragmentInstance instance) {
-        try (instance) {
-            if (!partial.invalid && !partial.task.running.isStopped()) {
-                instance.flush();
-            }
-        } catch (RuntimeException | Error e) {
-            partial.task.running.fail(e);
-        }
     }
 
     /** Returns the partial's chunks instead if its state is invalid. */

@@ -1,0 +1,75 @@
+package org.skyshard.executor.sort;
+
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Sort;
+import org.skyshard.plan.Stages;
+
+/**
+ * The N least prefixes of the first sort key among the rows of all threads and partial results of one task. A row with a greater
+ * prefix is not in the query's answer, even if those N rows are lost: their chunks then run again. Thread-safe.
+ */
+public final class SharedTopNBound {
+    /** The heap is in no memory budget. */
+    private static final long MAXIMUM_ROW_LIMIT = 1 << 18;
+
+    private final long rowLimit;
+
+    /** The complements of the prefixes, so that the greatest prefix is first. */
+    private final LongHeapPriorityQueue complements = new LongHeapPriorityQueue();
+
+    private volatile long limitPrefix = Long.MAX_VALUE;
+
+    private SharedTopNBound(long rowLimit) {
+        this.rowLimit = rowLimit;
+    }
+
+    /** Returns null unless the node is a partial top-N whose input has the same rows in every run. */
+    public static @Nullable SharedTopNBound createBound(PlanNode node) {
+        Sort sort = node.getSort();
+        return sort.getPartial()
+                        && sort.getOffset() == 0
+                        && sort.getLimit() > 0
+                        && sort.getLimit() <= MAXIMUM_ROW_LIMIT
+                        && Stages.streamNodes(node.getInputs(0))
+                                .noneMatch(input -> input.hasLimit()
+                                        || input.hasSort()
+                                        || input.hasWindow()
+                                        || input.hasRankFilter())
+                ? new SharedTopNBound(sort.getLimit())
+                : null;
+    }
+
+    /** Returns the greatest prefix that a row of the answer can have. */
+    long getLimitPrefix() {
+        return limitPrefix;
+    }
+
+    /** No row may be added twice. */
+    void addPrefixes(long[] prefixes, int count) {
+        // Rows that tie with the limit can be most of the input, and need no lock.
+        long limit = limitPrefix;
+        int start = 0;
+        while (start < count && prefixes[start] >= limit) {
+            start++;
+        }
+        if (start < count) {
+            updateHeap(prefixes, start, count);
+        }
+    }
+
+    private synchronized void updateHeap(long[] prefixes, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (complements.size() < rowLimit) {
+                complements.enqueue(~prefixes[index]);
+            } else if (~prefixes[index] > complements.firstLong()) {
+                complements.dequeueLong();
+                complements.enqueue(~prefixes[index]);
+            }
+        }
+        if (complements.size() == rowLimit) {
+            limitPrefix = ~complements.firstLong();
+        }
+    }
+}
