@@ -39,8 +39,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
 
     private final ChannelCredentials channelCredentials;
     /** Lookups do not wait behind the encryption and parsing of a burst of scan tasks. */
-    private final EventLoopGroup interactiveEventLoops = new MultiThreadIoEventLoopGroup(
-            Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory());
+    private @Nullable EventLoopGroup interactiveEventLoops;
 
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("rpc-client").factory());
@@ -88,7 +87,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         headers.put(RpcServer.LANE_KEY, target.lane().name());
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials);
         if (target.lane() == Lane.INTERACTIVE) {
-            builder.eventLoopGroup(interactiveEventLoops).channelType(NioSocketChannel.class);
+            builder.eventLoopGroup(getInteractiveEventLoops()).channelType(NioSocketChannel.class);
         }
         ManagedChannel channel = builder.overrideAuthority(NodeCredentials.NODE_DNS_NAME)
                 .proxyDetector(_ -> null)
@@ -106,9 +105,13 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         return new Connection(channel, new AtomicLong(System.nanoTime()));
     }
 
-    @Override
-    public void close() {
+    /** Created on first use, since each event loop holds two file descriptors. */
+private synchronized EventLoopGroup getInteractiveEventLoops() {
+if (interactiveEventLoops == null) { interactiveEventLoops = new MultiThreadIoEventLoopGroup(Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory()); }
+return interactiveEventLoops; }
+
+@Override public void close() {
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
-        var _ = interactiveEventLoops.shutdownGracefully();
+        synchronized (this) { if (interactiveEventLoops != null) { var _ = interactiveEventLoops.shutdownGracefully(); } }
     }
 }
