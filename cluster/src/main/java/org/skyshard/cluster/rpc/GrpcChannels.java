@@ -106,12 +106,21 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     }
 
     /** Created on first use, since each event loop holds two file descriptors. */
-private synchronized EventLoopGroup getInteractiveEventLoops() {
-if (interactiveEventLoops == null) { interactiveEventLoops = new MultiThreadIoEventLoopGroup(Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory()); }
-return interactiveEventLoops; }
+    private synchronized EventLoopGroup getInteractiveEventLoops() {
+        if (interactiveEventLoops == null) {
+            interactiveEventLoops = new MultiThreadIoEventLoopGroup(
+                    Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory());
+        }
+        return interactiveEventLoops;
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
-        synchronized (this) { if (interactiveEventLoops != null) { var _ = interactiveEventLoops.shutdownGracefully(); } }
+        synchronized (this) {
+            if (interactiveEventLoops != null) {
+                var _ = interactiveEventLoops.shutdownGracefully();
+            }
+        }
     }
 }
