@@ -188,7 +188,7 @@ final class Checkpointer {
                 retained.listFiles().forEach(segment -> holderIds.addAll(segment.getHolderIdsList()));
                 record.setCheckpoint(file).clearFormerHolderIds().addAllFormerHolderIds(holderIds);
                 if (progressed) {
-                    record.clearCrashCount().clearHandoverCount();
+                    record.clearCrashCount().clearResumptionCount().clearHandoverCount();
                 }
             });
         } catch (JobLease.LostException e) {

@@ -44,6 +44,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Until admission, the commit that creates the record. */
     private CompletableFuture<JobRecord> startCommit;
 
+    private boolean resumptionRecorded;
+
     JobObserver(
             JobContext context,
             JobLease lease,
@@ -105,6 +107,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             return;
         }
         JobRecord started = awaitStartCommit();
+        if (started.getCrashCount() > 0 && !resumptionRecorded && execution.isWaitingForWorkers()) {
+            resumptionRecorded = true;
+            // If the write fails, the crash stays counted.
+            var _ = CompletableFuture.runAsync(lease::recordResumption, Thread::startVirtualThread);
+        }
         checkpointer.saveIfDue(query.plan(), execution, progress.acceptedUnitCount());
         if (started.getExecutionDurationMillis() != 0
                 && context.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {

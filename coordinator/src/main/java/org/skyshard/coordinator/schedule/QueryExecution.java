@@ -378,6 +378,12 @@ public final class QueryExecution {
         return stage.isComplete() && (stage.copiedNames.isEmpty() || !stage.isBroadcast()) && holders.isReadable(stage);
     }
 
+    /** Returns true if tasks are running, and none of them on this coordinator. */
+    public boolean isWaitingForWorkers() {
+        List<Task> tasks = stages.stream().flatMap(stage -> stage.tasks.stream()).toList();
+        return !tasks.isEmpty() && tasks.stream().noneMatch(task -> task.getNodeId().equals(environment.getLocalNodeId()));
+    }
+
     public boolean isComplete() {
         return isConsumable(stages.getLast());
     }

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
+import org.skyshard.plan.Scan;
 import com.google.common.base.Preconditions;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.Hasher;
@@ -80,8 +81,7 @@ final class TaskRequests {
             hasher.putLong(producer.consumedChecksum);
             // A table that the owner supplies, such as one of TAP_SCHEMA, can differ when the next owner reads it
             // again.
-            if (producer.stage.getKind() == Stage.Kind.SINGLE
-                    && Stages.streamScans(producer.stage).findAny().isPresent()) {
+            if (Stages.hasScan(producer.stage, Scan.Source.ATTACHED)) {
                 producer.getOutput().forEach(partial -> hasher.putUnencodedChars(partial.getName()));
             }
         }

@@ -8,6 +8,8 @@ import org.skyshard.exchange.protocol.QueryKey;
 
 /** The right to change an active job in one epoch. The compare-and-set of each change checks that it still holds. */
 public record JobLease(JobStore store, QueryKey key) {
+    private static final int MAXIMUM_RESUMPTION_COUNT = 50;
+
     /** The job has ended or has another owner. */
     public static final class LostException extends SkyshardException {
         private static final long serialVersionUID = 1;
@@ -34,6 +36,18 @@ public record JobLease(JobStore store, QueryKey key) {
         store.updateRecord(key.getId(), record -> {
             if (record.getEpoch() > key.getEpoch() && record.getCrashCount() > 0) {
                 record.setCrashCount(record.getCrashCount() - 1);
+            }
+        });
+    }
+
+    /**
+     * Records that the job only waits for its workers again, so it has probably not crashed its former owners. A scan of hours makes
+     * progress only every few minutes. The number of these records is limited, since a job might crash its owner after the scan.
+     */
+    public void recordResumption() {
+        updateRecord(record -> {
+            if (record.getCrashCount() > 0 && record.getResumptionCount() < MAXIMUM_RESUMPTION_COUNT) {
+                record.clearCrashCount().setResumptionCount(record.getResumptionCount() + 1);
             }
         });
     }

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job.store;
 
+import org.skyshard.exchange.protocol.QueryKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +43,17 @@ class JobStoreTest {
     void readsTheUnitCountOfEarlierRecords() {
         assertThat(local.getRecentRecord(id).getUnitCount()).isEqualTo(17);
         assertThat(local.getRecentRecord(id).getCountersMap()).isEmpty();
+    }
+
+    @Test
+    void countsCrashesOnlyAfterManyResumptionsWithoutProgress() {
+        metadata.awaitWriteBarrier();
+        local.updateRecord(id, record -> record.setPhase(Phase.EXECUTING));
+        for (int index = 1; index <= 60; index++) {
+            JobRecord record = JobLease.takeOver(local, id, "", "");
+            new JobLease(local, QueryKey.newBuilder().setId(id).setEpoch(record.getEpoch()).build()).recordResumption();
+            assertThat(local.getCurrentRecord(id).getCrashCount()).isEqualTo(Math.max(0, index - 50));
+        }
     }
 
     @Test
