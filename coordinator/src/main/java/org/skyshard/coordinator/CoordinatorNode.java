@@ -30,6 +30,7 @@ import org.skyshard.exchange.task.TaskService;
 public final class CoordinatorNode implements AutoCloseable {
     private final ClusterRuntime runtime;
     private final TaskExecutor localExecutor;
+    private final TaskService taskService;
     private final QueryPreparer preparer;
 
     private final QueryRouter router;
@@ -67,6 +68,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 (_, _) -> {
                     throw new IllegalStateException("a coordinator holds no chunks");
                 });
+        this.taskService = new TaskService(localExecutor);
         this.preparer =
                 new QueryPreparer(runtime.getConfiguration(), runtime.getMembership(), runtime.getReleaseCatalog());
         QueryRunner runner = new QueryRunner(
@@ -154,7 +156,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public void start() {
-        runtime.getServer().addService(new TaskService(localExecutor));
+        runtime.getServer().addService(taskService);
         runtime.getServer().addService(peerService);
         runtime.getServer().addService(runningQueries);
         runtime.getServer().addService(loadStatuses);
@@ -182,6 +184,11 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public JobService getJobService() {
         return jobs;
+    }
+
+    /** Makes the workers keep this coordinator's scan tasks for the jobs' next owners, instead of cancelling them. */
+    public void beginShutdown() {
+        taskService.suppressEvents();
     }
 
     @Override

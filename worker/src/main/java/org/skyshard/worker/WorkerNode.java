@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.exchange.task.RunningTask;
@@ -18,6 +19,11 @@ import org.skyshard.worker.schedule.ScheduleLimits;
 
 /** Assembles a worker's services. */
 public final class WorkerNode implements AutoCloseable {
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
+
+    /** An owner ignores the partials that arrive after it has seen the worker leave. */
+    private static final Duration DELIVERY_DELAY = Duration.ofMillis(100);
+
     private final ClusterRuntime runtime;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
@@ -103,6 +109,12 @@ public final class WorkerNode implements AutoCloseable {
         runtime.getServer().addService(ingest);
         runtime.getServer()
                 .addDiskBoundService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
+    }
+
+    /** Delivers the unsealed work of all scans. Call it before the node leaves the membership. */
+    public void beginShutdown() {
+        convoys.drainTasks(DRAIN_TIMEOUT);
+        Concurrency.sleepFor(DELIVERY_DELAY);
     }
 
     @Override

@@ -76,6 +76,7 @@ public final class NodeCommand {
                     components.accept(new IdleHeapReleaser(runtime.getConfiguration()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
+                    components.accept(coordinator::beginShutdown);
                 });
     }
 
@@ -94,6 +95,7 @@ public final class NodeCommand {
                     components.accept(new IdleHeapReleaser(runtime.getConfiguration()));
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
+                    components.accept(worker::beginShutdown);
                     components.accept(ExecutorWarmUp.startWarmUp(
                             runtime.getConfiguration(),
                             runtime.getCounters(),

@@ -380,8 +380,10 @@ public final class QueryExecution {
 
     /** Returns true if tasks are running, and none of them on this coordinator. */
     public boolean isWaitingForWorkers() {
-        List<Task> tasks = stages.stream().flatMap(stage -> stage.tasks.stream()).toList();
-        return !tasks.isEmpty() && tasks.stream().noneMatch(task -> task.getNodeId().equals(environment.getLocalNodeId()));
+        List<Task> tasks =
+                stages.stream().flatMap(stage -> stage.tasks.stream()).toList();
+        return !tasks.isEmpty()
+                && tasks.stream().noneMatch(task -> task.getNodeId().equals(environment.getLocalNodeId()));
     }
 
     public boolean isComplete() {

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.schedule;
 
-import org.skyshard.plan.Scan;
 import com.google.common.base.Preconditions;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.Hasher;
@@ -18,7 +17,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.plan.Stage;
+import org.skyshard.plan.Scan;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
 

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -26,7 +27,7 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
     }
 
     /**
-     * Drops all further events. Call it before the node's threads are shut down, so that owners see a lost connection and not
+     * Drops all further events, and fails probes. Call it before the node's threads are shut down, so that owners see a lost connection and not
      * the resulting errors, which would fail their queries.
      */
     public void suppressEvents() {
@@ -69,6 +70,9 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
     @Override
     public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
+            if (closed) {
+                throw new SkyshardException(ErrorCode.UNAVAILABLE, "the node is shutting down");
+            }
             request.getRenewedList().forEach(executor.getScopes()::renewLease);
             request.getReleasedList().forEach(executor.getScopes()::release);
             return LeaseResponse.newBuilder()

@@ -1,6 +1,7 @@
 package org.skyshard.testing.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -11,6 +12,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapClient;
 import org.skyshard.testing.fault.RepeatedWorkRun.Measurement;
 import org.skyshard.testing.fault.RepeatedWorkRun.Scenario;
 
@@ -57,11 +61,33 @@ class DurableProgressTest {
         }
     }
 
+    /** The self-join repeats each value equally often, in one group of over a million rows. */
+    private static void verifyLargeGroupAndLongLiteral(TapClient client) {
+        String objectId = client.fetchRows(
+                        "SELECT TOP 1 object_id FROM object WHERE detection_count > 100 ORDER BY detection_count")
+                .getFirst()
+                .getFirst();
+        String sql = "SELECT a.object_id, MEDIAN(a.mjd) FROM detection a %s WHERE MOD(a.object_id, 1000003) = MOD("
+                + objectId + ", 1000003) GROUP BY a.object_id";
+        assertThat(client.fetchRows(sql.formatted(
+                        "JOIN detection b ON a.object_id = b.object_id JOIN detection c ON a.object_id = c.object_id")))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(client.fetchRows(sql.formatted("")));
+        assertThatThrownBy(() ->
+                        client.fetchRows("SELECT MAX(detection_id || '" + "x".repeat(500_000) + "') FROM detection"))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+    }
+
     @Test
     void runsManyMediansWithinTheHeap(@TempDir Path directory) throws IOException {
         try (RepeatedWorkRun run = new RepeatedWorkRun(
                 directory, 3000, 1_000_000, Duration.ZERO, Map.of("planner.exchange_bytes", "64m"))) {
             assertThat(run.runMedians(150)).isEqualTo(run.runMedians(1));
+            try (TapClient client = new TapClient(run.getCluster().getUrl(0))) {
+                verifyLargeGroupAndLongLiteral(client);
+            }
             assertThat(NodeDisks.listFiles(directory.resolve("logs")))
                     .isNotEmpty()
                     .allSatisfy(log -> assertThat(log).content().doesNotContain("OutOfMemoryError", "out of memory"));

@@ -1,14 +1,18 @@
 package org.skyshard.worker.convoy;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
@@ -48,6 +52,9 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final Map<Visit, VisitRun> runs = new HashMap<>();
     private final Map<ConvoyKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
 
+    private final List<ScanTask> drainedTasks = new ArrayList<>();
+    private boolean draining;
+
     public ConvoyScheduler(ScanStore store, ConvoySettings settings, ConvoyCounters counters) {
         this.store = store;
         this.settings = settings;
@@ -73,6 +80,10 @@ public final class ConvoyScheduler implements AutoCloseable {
         running.reportBacklog(backlog::getNanos);
         dispatcher.runLocked(() -> {
             tasks.add(task);
+            if (draining) {
+                drainTask(task);
+                return;
+            }
             task.requestChunks();
             detachIfFullyScheduled(task);
         });
@@ -110,6 +121,32 @@ public final class ConvoyScheduler implements AutoCloseable {
         });
         counters.yieldedChunks().add(yielded.getCardinality());
         return yielded.getCardinality();
+    }
+
+    /**
+     * Begins no further chunk, and waits up to {@code timeout} until the open partials are sealed. The tasks do not end, since their
+     * owners would assign the remaining chunks to this worker again.
+     */
+    public void drainTasks(Duration timeout) {
+        dispatcher.runLocked(() -> {
+            draining = true;
+            List.copyOf(tasks).forEach(this::drainTask);
+        });
+        var _ = Concurrency.waitUntil(this::isDrained, timeout);
+    }
+
+    private void drainTask(ScanTask task) {
+        var _ = task.removeChunks(task.running.getUnits());
+        task.referenceCount.incrementAndGet();
+        drainedTasks.add(task);
+        detachIfFullyScheduled(task);
+    }
+
+    private boolean isDrained() {
+        AtomicBoolean drained = new AtomicBoolean();
+        dispatcher.runLocked(() ->
+                drained.set(runs.isEmpty() && drainedTasks.stream().allMatch(task -> task.referenceCount.get() == 1)));
+        return drained.get();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job.store;
 
-import org.skyshard.exchange.protocol.QueryKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRecord.Phase;
+import org.skyshard.exchange.protocol.QueryKey;
 
 /** Two coordinators, of which the local one lags behind the remote one's commits. */
 class JobStoreTest {
@@ -51,7 +51,13 @@ class JobStoreTest {
         local.updateRecord(id, record -> record.setPhase(Phase.EXECUTING));
         for (int index = 1; index <= 60; index++) {
             JobRecord record = JobLease.takeOver(local, id, "", "");
-            new JobLease(local, QueryKey.newBuilder().setId(id).setEpoch(record.getEpoch()).build()).recordResumption();
+            new JobLease(
+                            local,
+                            QueryKey.newBuilder()
+                                    .setId(id)
+                                    .setEpoch(record.getEpoch())
+                                    .build())
+                    .recordResumption();
             assertThat(local.getCurrentRecord(id).getCrashCount()).isEqualTo(Math.max(0, index - 50));
         }
     }
