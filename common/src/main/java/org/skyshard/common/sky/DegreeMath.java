@@ -46,6 +46,22 @@ public final class DegreeMath {
         }
     }
 
+    /** Replaces angles below 1e9 degrees by {@link #sin}, or by {@link #cos} if {@code quadrantShift} is 1, apart from the sign. */
+    static void computeUnsignedSines(double[] degrees, double quadrantShift, int count, double[] scratch) {
+        for (int i = 0; i < count; i++) {
+            double quadrants = Math.rint(degrees[i] * (1.0 / 90));
+            double halves = (quadrants + quadrantShift) * 0.5;
+            scratch[i] = 2
+                    * (halves - Math.floor(halves))
+                    * evaluateCosineSeries((degrees[i] - 90 * quadrants) * RADIANS_PER_DEGREE);
+        }
+        for (int i = 0; i < count; i++) {
+            double quadrants = Math.rint(degrees[i] * (1.0 / 90));
+            // A cosine within the octant rounds to 1.
+            degrees[i] = scratch[i] + (1 - Math.rint(scratch[i])) * sinWithinOctant(degrees[i] - 90 * quadrants);
+        }
+    }
+
     private static double evaluateSine(double degrees, int quadrantShift) {
         double angle = Math.abs(degrees) < 1e9 ? degrees : degrees % 360;
         double quadrants = Math.rint(angle * (1.0 / 90));

@@ -8,8 +8,8 @@ public final class Sphere {
     /** Below this haversine (5.7 degrees), the series of the arcsine is exact to 1e-20. */
     private static final double SMALL_HAVERSINE = 0.0025;
 
-    /** A distance whose haversine is certainly small. */
-    private static final double NEARBY_DEGREES = 5.7;
+    /** The coefficients of {@code (asin(x) - x) / x^3} in powers of x^2; the error is below 1e-19 up to x^2 = 0.15. */
+    static final double[] ARCSINE_SERIES = createArcsineSeries(20);
 
     private Sphere() {}
 
@@ -30,28 +30,6 @@ public final class Sphere {
         return invertHaversine(haversine);
     }
 
-    /**
-     * Stores {@link #getDistance} of the first {@code count} elements, several times faster for nearby positions. Each step
-     * is a method of its own, because the compiler vectorizes only small loops.
-     */
-    public static void computeDistances(
-            double[] ra1, double[] dec1, double[] ra2, double[] dec2, int count, double[] scratch, double[] results) {
-        DegreeMath.computeCosinesWithinQuadrant(dec1, count, results);
-        DegreeMath.computeCosinesWithinQuadrant(dec2, count, scratch);
-        computeRaTerms(ra1, ra2, scratch, count, results);
-        addDecTerms(dec1, dec2, count, results);
-        invertSmallHaversines(results, count);
-        for (int i = 0; i < count; i++) {
-            if (!(results[i] < NEARBY_DEGREES
-                    && Math.abs(dec1[i]) <= 90
-                    && Math.abs(dec2[i]) <= 90
-                    && Math.abs(dec2[i] - dec1[i]) < 90
-                    && Math.abs(ra2[i] - ra1[i]) < 90)) {
-                results[i] = getDistance(ra1[i], dec1[i], ra2[i], dec2[i]);
-            }
-        }
-    }
-
     /** Returns an upper bound on the difference in ra between a point at {@code dec} and any point within the radius. */
     public static double getRaHalfWidth(double dec, double radius) {
         if (Math.abs(dec) + radius + TOLERANCE >= 90) {
@@ -61,37 +39,44 @@ public final class Sphere {
         return Math.toDegrees(StrictMath.asin(Math.min(1, sine * (1 + 1e-12))));
     }
 
-    private static void computeRaTerms(double[] ra1, double[] ra2, double[] cosines, int count, double[] terms) {
-        for (int i = 0; i < count; i++) {
-            double sine = DegreeMath.sinWithinOctant((ra2[i] - ra1[i]) * 0.5);
-            terms[i] = terms[i] * cosines[i] * (sine * sine);
-        }
-    }
-
-    private static void addDecTerms(double[] dec1, double[] dec2, int count, double[] terms) {
-        for (int i = 0; i < count; i++) {
-            double sine = DegreeMath.sinWithinOctant((dec2[i] - dec1[i]) * 0.5);
-            terms[i] += sine * sine;
-        }
-    }
-
-    private static void invertSmallHaversines(double[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = invertSmallHaversine(values[i]);
-        }
-    }
-
-    private static double sumSquares(double first, double weight, double second) {
+    static double sumSquares(double first, double weight, double second) {
         return first * first + weight * (second * second);
     }
 
-    private static double invertHaversine(double haversine) {
-        return haversine < SMALL_HAVERSINE
-                ? invertSmallHaversine(Math.max(haversine, 0))
-                : (360 / Math.PI) * StrictMath.asin(Math.sqrt(haversine));
+    static double invertHaversine(double haversine) {
+        if (haversine < SMALL_HAVERSINE) {
+            return invertSmallHaversine(Math.max(haversine, 0));
+        }
+        double halved = halveAngle(haversine);
+        double series = 0;
+        for (int power = ARCSINE_SERIES.length - 1; power >= 0; power--) {
+            series = series * halved + ARCSINE_SERIES[power];
+        }
+        return invertHalvedHaversine(halved, series);
     }
 
-    private static double invertSmallHaversine(double haversine) {
+    /** Returns the haversine of half the angle. */
+    static double halveAngle(double haversine) {
+        return haversine / (2 + 2 * Math.sqrt(1 - haversine));
+    }
+
+    /** {@code series} is the value of {@link #ARCSINE_SERIES} at {@code halved}. */
+    static double invertHalvedHaversine(double halved, double series) {
+        double sine = Math.sqrt(halved);
+        return (720 / Math.PI) * (sine + sine * halved * series);
+    }
+
+    private static double[] createArcsineSeries(int termCount) {
+        double[] coefficients = new double[termCount];
+        double binomial = 1;
+        for (int term = 1; term <= termCount; term++) {
+            binomial *= (2.0 * term - 1) / (2 * term);
+            coefficients[term - 1] = binomial / (2 * term + 1);
+        }
+        return coefficients;
+    }
+
+    static double invertSmallHaversine(double haversine) {
         double sine = Math.sqrt(haversine);
         double high = 35.0 / 1152 + haversine * (63.0 / 2816 + haversine * (231.0 / 13312));
         double series = 1.0 / 6 + haversine * (3.0 / 40 + haversine * (5.0 / 112 + haversine * high));

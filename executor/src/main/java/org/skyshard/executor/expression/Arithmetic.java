@@ -102,8 +102,12 @@ final class Arithmetic {
                         && right instanceof ConstantNode node
                         && node.value instanceof Long divisor
                         && divisor >= 2) {
-                    yield graph.applyOperation(
-                            function, IntegerKernels.createDivisionByConstant(function, divisor), operands);
+                    boolean isSmall =
+                            divisor <= Integer.MAX_VALUE && getBits(left, MAXIMUM_ANALYSIS_DEPTH) <= Integer.SIZE;
+                    Operation division = isSmall
+                            ? IntegerKernels.createSmallDivisionByConstant(function, divisor)
+                            : IntegerKernels.createDivisionByConstant(function, divisor);
+                    yield graph.applyOperation(function, division, operands);
                 }
                 Operation operation = IntegerKernels.create(function, left.type);
                 boolean isBounded = left.type == DataType.BIGINT

@@ -1,5 +1,7 @@
 package org.skyshard.executor.expression;
 
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.plan.ValueType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.executor.expression.Expressions.createCall;
 import static org.skyshard.executor.expression.Expressions.createCast;
@@ -215,7 +217,9 @@ class ShortcutsTest {
                     createCall(DOUBLE, Function.POWER, RA, 0.5),
                     positions,
                     row -> replaceNan(StrictMath.pow(ra[row], 0.5)));
-            double base = trial % 2 == 0 || Double.isNaN(ra[1]) ? 10 : ra[1];
+            double exponent = new double[] {3, 4, -1, -2}[trial % 4];
+ verifyRows(createCall(DOUBLE, Function.POWER, RA, exponent), positions, computeGeneralPowers(exponent)::getObject);
+ double base = trial % 2 == 0 || Double.isNaN(ra[1]) ? 10 : ra[1];
             Arrays.fill(ra, base);
             ColumnVector powers = new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
                     .evaluate(new PlainRowBatch(positions));
@@ -236,6 +240,20 @@ class ShortcutsTest {
             };
             Batch batch = new Batch(values.length, List.of(new LongColumn(values, null)));
             Expression column = createColumn(0, BIGINT);
+
+            verifyRows(createCall(BIGINT, Function.DIVIDE, column, divisor), batch, row -> values[row] / divisor);
+            verifyRows(createCall(BIGINT, Function.MOD, column, divisor), batch, row -> values[row] % divisor);
+        }
+    }
+
+    @Test
+    void dividesIntegersOf32BitsByAConstantExactly() {
+        for (int trial = 0; trial < 1000; trial++) {
+            long divisor = trial == 0 ? Integer.MAX_VALUE : Math.max(2, (1L << random.nextInt(31)) + random.nextInt(-1, 2) * random.nextInt(1, 1 + trial));
+            int multiple = (int) (Integer.MAX_VALUE / divisor * divisor);
+            int[] values = {0, -1, Integer.MIN_VALUE, Integer.MAX_VALUE, random.nextInt(), multiple - 1, multiple, -multiple, 1 - multiple};
+            Batch batch = new Batch(values.length, List.of(new IntColumn(values, null)));
+            Expression column = createCall(BIGINT, Function.CAST, createColumn(0, ValueType.INTEGER));
 
             verifyRows(createCall(BIGINT, Function.DIVIDE, column, divisor), batch, row -> values[row] / divisor);
             verifyRows(createCall(BIGINT, Function.MOD, column, divisor), batch, row -> values[row] % divisor);
@@ -314,4 +332,11 @@ class ShortcutsTest {
                         .mapToObj(getExpected)
                         .toList());
     }
+
+private ColumnVector computeGeneralPowers(double exponent) {
+   double[] exponents = new double[ROW_COUNT];
+   Arrays.fill(exponents, exponent);
+   return new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
+       .evaluate(new PlainRowBatch(new Batch(ROW_COUNT, List.of(new DoubleColumn(ra), new DoubleColumn(exponents)))));
+}
 }

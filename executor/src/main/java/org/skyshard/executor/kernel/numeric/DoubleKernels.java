@@ -87,6 +87,13 @@ public final class DoubleKernels {
                 function == Function.DIVIDE && constant == 0
                         ? null
                         : createGenerated(function, FIRST_ARGUMENT, CONSTANT, constant);
+            case POWER ->
+                Power.isMultiplied(constant)
+                        ? createUnary(
+                                4 * SIMD_NANOS,
+                                (values, rowCount, results) ->
+                                        Power.computeIntegerPowers(values, (int) constant, rowCount, results))
+                        : null;
             default -> null;
         };
     }
@@ -139,7 +146,17 @@ public final class DoubleKernels {
             double divisor = Math.abs(right[row]);
             results[row] = Math.fma(-Math.floor(dividend / divisor), divisor, dividend);
         }
-        for (int row = 0; row < rowCount; row++) {
+        int row = 0;
+        for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+            DoubleVector result = DoubleVector.fromArray(DOUBLES, results, row);
+            if (!result.compare(VectorOperators.GE, 0.0)
+                    .and(result.lt(DoubleVector.fromArray(DOUBLES, right, row).abs()))
+                    .and(DoubleVector.fromArray(DOUBLES, left, row).compare(VectorOperators.GT, 0.0))
+                    .allTrue()) {
+                break;
+            }
+        }
+        for (; row < rowCount; row++) {
             if (!(results[row] >= 0 && results[row] < Math.abs(right[row]))) {
                 results[row] = left[row] % right[row];
             } else if (!(left[row] > 0)) {

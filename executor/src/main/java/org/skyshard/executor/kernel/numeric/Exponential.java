@@ -71,13 +71,22 @@ final class Exponential {
         double binaryExponent = (high * (1 / LN_2) + EXPONENT_BIAS) - EXPONENT_BIAS;
         double reduced = Math.fma(binaryExponent, -LN_2, high);
         double reducedLow = Math.fma(binaryExponent, -LN_2_REMAINDER, low);
-        double square = reduced * reduced;
-        double odd = Math.fma(Math.fma(square, 1.0 / 6227020800L, 1.0 / 39916800), square, 1.0 / 362880);
-        odd = Math.fma(Math.fma(Math.fma(odd, square, 1.0 / 5040), square, 1.0 / 120), square, 1.0 / 6);
-        double even = Math.fma(Math.fma(square, 1.0 / 87178291200L, 1.0 / 479001600), square, 1.0 / 3628800);
-        even = Math.fma(Math.fma(Math.fma(even, square, 1.0 / 40320), square, 1.0 / 720), square, 1.0 / 24);
-        double tail = Math.fma(square, 0.5, square * Math.fma(even, square, odd * reduced));
+        double tail = computeTail(reduced);
         double sum = 1 + reduced;
         return sum + (tail + Math.fma(reducedLow, sum + tail, (1 - sum) + reduced));
+    }
+
+    /** The Taylor series from its square term on. Nodes inline, and so vectorize, only methods of up to 100 bytes. */
+    private static double computeTail(double reduced) {
+        double square = reduced * reduced;
+        double odd = evaluateOddTerms(square);
+        double even = Math.fma(Math.fma(square, 1.0 / 87178291200L, 1.0 / 479001600), square, 1.0 / 3628800);
+        even = Math.fma(Math.fma(Math.fma(even, square, 1.0 / 40320), square, 1.0 / 720), square, 1.0 / 24);
+        return Math.fma(square, 0.5, square * Math.fma(even, square, odd * reduced));
+    }
+
+    private static double evaluateOddTerms(double square) {
+        double odd = Math.fma(Math.fma(square, 1.0 / 6227020800L, 1.0 / 39916800), square, 1.0 / 362880);
+        return Math.fma(Math.fma(Math.fma(odd, square, 1.0 / 5040), square, 1.0 / 120), square, 1.0 / 6);
     }
 }

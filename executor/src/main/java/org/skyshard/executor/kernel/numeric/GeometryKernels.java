@@ -10,10 +10,10 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.DistanceKernel;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.common.sky.SkyPolygon;
-import org.skyshard.common.sky.Sphere;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
@@ -129,7 +129,7 @@ public final class GeometryKernels {
         double[] secondDec = ((DoubleColumn) arguments[3]).values();
         double[] results = output.getDoubles(rowCount);
         VectorBuffer scratch = output.createScratch();
-        Sphere.computeDistances(
+        DistanceKernel.computeDistances(
                 firstRa, firstDec, secondRa, secondDec, rowCount, scratch.getDoubles(rowCount), results);
         scratch.release();
         return new DoubleColumn(results);

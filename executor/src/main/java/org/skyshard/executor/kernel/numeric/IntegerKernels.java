@@ -82,6 +82,26 @@ public final class IntegerKernels {
         return new Operation(kernel, DataType.BIGINT, SCALAR_NANOS);
     }
 
+    /** As {@link #createDivisionByConstant}, in a loop that is vectorized, for operands of magnitude at most 2^31. */
+    public static Operation createSmallDivisionByConstant(Function function, long divisor) {
+        int shift = Integer.SIZE - 1 + Long.SIZE - Long.numberOfLeadingZeros(divisor - 1);
+        long reciprocal = Math.ceilDiv(1L << shift, divisor);
+        long valueMask = function == Function.MOD ? -1 : 0;
+        long quotientFactor = function == Function.MOD ? -divisor : 1;
+        Kernel kernel = (arguments, rowCount, output) -> {
+            LongColumn column = (LongColumn) arguments[0];
+            long[] values = column.values();
+            long[] results = output.getLongs(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                long sign = values[row] >> 63;
+                long magnitude = ((values[row] ^ sign) - sign) * reciprocal >>> shift;
+                results[row] = (values[row] & valueMask) + ((magnitude ^ sign) - sign) * quotientFactor;
+            }
+            return new LongColumn(results, column.nulls());
+        };
+        return new Operation(kernel, DataType.BIGINT, 3 * SIMD_NANOS);
+    }
+
     private static Operation createExact(Function function, DataType type) {
         return RowKernels.createFunction(type, values -> {
                     BigInteger left = Casts.toBigInteger(values[0]);
