@@ -23,6 +23,15 @@ public final class Bitmaps {
         bitmap[row >>> 6] |= 1L << row;
     }
 
+    /** Returns the number of set bits among the first {@code rowCount}. */
+    public static int countBits(long[] bitmap, int rowCount) {
+        int count = (rowCount & 63) == 0 ? 0 : Long.bitCount(bitmap[rowCount >>> 6] << -rowCount);
+        for (int word = 0; word < rowCount >>> 6; word++) {
+            count += Long.bitCount(bitmap[word]);
+        }
+        return count;
+    }
+
     /** ORs {@code count} bits of the source into the target, a word at a time. */
     public static void orRange(long[] source, int sourceRow, long[] target, int targetRow, int count) {
         int copied = 0;
@@ -56,6 +65,21 @@ public final class Bitmaps {
                 word |= bit << (targetRow + index);
             }
             target[wordIndex] |= word;
+        }
+    }
+
+    /** Copies the leading bits of the source, in order, to the target's rows that are set in the mask, which may be the target. */
+    public static void depositBits(long[] source, long[] mask, int rowCount, long[] target) {
+        for (int word = 0, position = 0; word < getWordCount(rowCount); word++) {
+            int count = Long.bitCount(mask[word]);
+            if (count > 0) {
+                long bits = source[position >>> 6] >>> position;
+                if ((position & 63) + count > Long.SIZE) {
+                    bits |= source[(position >>> 6) + 1] << -position;
+                }
+                target[word] = target[word] & ~mask[word] | Long.expand(bits, mask[word]);
+                position += count;
+            }
         }
     }
 }

@@ -1,11 +1,11 @@
 package org.skyshard.common.vector;
 
 /** Sets {@code target[targetOffset + i] = source[rows[offset + i]]} for i below count, where a row may be -1. */
-final class GatherKernels {
+public final class GatherKernels {
     private GatherKernels() {}
 
     /** Returns true if a row is -1; its target is 0. */
-    static boolean gather(int[] source, int[] rows, int offset, int[] target, int targetOffset, int count) {
+    public static boolean gather(int[] source, int[] rows, int offset, int[] target, int targetOffset, int count) {
         int signs = 0;
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
@@ -16,7 +16,7 @@ final class GatherKernels {
     }
 
     /** Returns true if a row is -1; its target is 0. */
-    static boolean gather(long[] source, int[] rows, int offset, long[] target, int targetOffset, int count) {
+    public static boolean gather(long[] source, int[] rows, int offset, long[] target, int targetOffset, int count) {
         int signs = 0;
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
@@ -26,14 +26,14 @@ final class GatherKernels {
         return signs < 0;
     }
 
-    static void gather(float[] source, int[] rows, int offset, float[] target, int targetOffset, int count) {
+    public static void gather(float[] source, int[] rows, int offset, float[] target, int targetOffset, int count) {
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
             target[targetOffset + index] = row < 0 ? Float.NaN : source[row];
         }
     }
 
-    static void gather(double[] source, int[] rows, int offset, double[] target, int targetOffset, int count) {
+    public static void gather(double[] source, int[] rows, int offset, double[] target, int targetOffset, int count) {
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
             target[targetOffset + index] = row < 0 ? Double.NaN : source[row];

@@ -7,6 +7,7 @@ package org.skyshard.common.vector;
  */
 public final class Prefetch {
     private static final int LINE_BYTES = 64;
+    private static final int SAMPLE_SIZE = 32;
     private static final int MAXIMUM_BYTES = 1 << 20;
     private static final long UNLIKELY_SUM = 0x5bd1e9955bd1e995L;
 
@@ -69,6 +70,15 @@ public final class Prefetch {
             case BytesColumn column -> loadArray(column.codes(), accessCount);
             case BooleanColumn _, DecimalColumn _ -> {}
         }
+    }
+
+    /** Returns false if the first indexes fall into few cache lines, as those of a key that follows the sky order do. */
+    public static boolean areScattered(int[] indexes, int count) {
+        long lineHashes = 0;
+        for (int i = 0; i < Math.min(count, SAMPLE_SIZE); i++) {
+            lineHashes |= 1L << ((indexes[i] >> 3) * 0x9E3779B9 >>> 26);
+        }
+        return 2 * Long.bitCount(lineHashes) > SAMPLE_SIZE;
     }
 
     private static int getEnd(int length, int elementBytes, int accessCount) {

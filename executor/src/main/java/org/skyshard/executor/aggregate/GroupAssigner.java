@@ -26,6 +26,12 @@ final class GroupAssigner {
 
     private static final int SAMPLED_ROW_COUNT = 64;
 
+    /** The cost of finding and counting group IDs, in scalar passes over the rows. */
+    private static final int LOOKUP_PASS_COUNT = 3;
+
+    /** The further cost of a counting sort. */
+    private static final int SORT_PASS_COUNT = 3;
+
     private final AggregateLayout layout;
     private final CachedGroupTable table;
 
@@ -48,11 +54,13 @@ final class GroupAssigner {
         }
         Selection selection = batch.getSelection();
         int count = selection.getCount();
-        CodeBitmaps codes = layout.prefersRuns() ? CodeBitmaps.divideRows(batch, keyColumns) : null;
+        CodeBitmaps codes =
+                CodeBitmaps.divideRows(batch, keyColumns, LOOKUP_PASS_COUNT + layout.getPassesSavedByRuns(), lease);
         if (codes != null) {
-            int[] groupedRows = lease.takeInts(count);
-            return assignSegments(
-                    groupedRows, codes.concatenateRows(groupedRows), codes.insertKeys(batch, keyColumns, table));
+            return new Assignment(
+                    codes.concatenateRows(layout.getArgumentBytes() > Integer.BYTES ? lease.takeInts(count) : null),
+                    Grouping.createFromSegments(
+                            codes.computeSegments(), codes.insertKeys(batch, keyColumns, table), lease));
         }
         InputRows rows = InputRows.createFromSelection(selection, batch.getRowCount());
         if (expectsRuns) {
@@ -61,10 +69,12 @@ final class GroupAssigner {
         int[] ids = insertRows(batch, keyColumns, lease);
         expectsRuns = count >= SAMPLED_ROW_COUNT && countChanges(ids) * 2 * MINIMUM_RUN_LENGTH < SAMPLED_ROW_COUNT;
         int groupCount = table.getGroupCount();
-        if (layout.prefersRuns() && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
+        if (layout.getPassesSavedByRuns() >= SORT_PASS_COUNT && groupCount <= count / MINIMUM_SORTED_GROUP_SIZE) {
             int[] groupedRows = lease.takeInts(count);
-            Segments segments = Segments.sortByIds(selection.getRows(), ids, count, groupCount, groupedRows);
-            return assignSegments(groupedRows, segments, Indexes.getIdentity(groupCount));
+            Segments segments = Segments.sortByIds(selection.getRows(), ids, count, groupCount, groupedRows, lease);
+            return new Assignment(
+                    InputRows.createFromList(groupedRows, count),
+                    Grouping.createFromSegments(segments, Indexes.getIdentity(groupCount), lease));
         }
         return new Assignment(rows, Grouping.createFromIds(ids, count));
     }
@@ -75,12 +85,6 @@ final class GroupAssigner {
         table.insertSelection(
                 RowCopier.viewColumns(batch, keyColumns), batch.getSelection(), batch.getRowCount(), groupIds);
         return groupIds;
-    }
-
-    private static Assignment assignSegments(int[] groupedRows, Segments segments, int[] groups) {
-        return new Assignment(
-                InputRows.createFromList(groupedRows, segments.getPositionCount()),
-                Grouping.createFromSegments(segments, groups));
     }
 
     /** Looks up only the first row of each run of equal keys. */
@@ -95,7 +99,7 @@ final class GroupAssigner {
         int[] groupIds = lease.takeInts(runs.count());
         table.insertRows(keys, firstRows, runs.count(), groupIds);
         expectsRuns = runs.count() * MINIMUM_RUN_LENGTH <= rows.getCount();
-        return Grouping.createFromSegments(runs, groupIds);
+        return Grouping.createFromSegments(runs, groupIds, lease);
     }
 
     private static int countChanges(int[] ids) {

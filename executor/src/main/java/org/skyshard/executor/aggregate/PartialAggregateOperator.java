@@ -101,6 +101,11 @@ public final class PartialAggregateOperator implements Operator {
     }
 
     @Override
+    public boolean prefersLargeBatches() {
+        return true;
+    }
+
+    @Override
     public void close() {
         memory.close();
     }

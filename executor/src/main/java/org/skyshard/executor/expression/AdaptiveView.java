@@ -10,13 +10,14 @@ import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 
 /**
  * Presents each batch of a view either with a selection or, if few rows pass its filter, as a {@link CompactGraph}. It
  * decides after the cheap conjuncts, and again after all of them.
  */
-public final class AdaptiveView {
+public class AdaptiveView {
     /** A smaller batch does not repay copying the view's nodes. */
     private static final int MINIMUM_ROW_COUNT = 256;
 
@@ -25,16 +26,13 @@ public final class AdaptiveView {
     private static final double MAXIMUM_FRACTION = 0.5;
 
     private final RowView view;
-    private final boolean prefersCompactBatches;
+
     private final int cheapConjunctCount;
     private double earlyFraction = Double.NaN;
     private double lateFraction;
     private @Nullable CompactGraph compactGraph;
-    private boolean isCompact;
 
-    /** @param prefersCompactBatches that of the consuming operator */
-    public AdaptiveView(RowView view, boolean prefersCompactBatches) {
-        this.prefersCompactBatches = prefersCompactBatches;
+    public AdaptiveView(RowView view) {
         this.view = view;
         int count = 0;
         while (count < view.conjuncts.length
@@ -49,46 +47,54 @@ public final class AdaptiveView {
         return view;
     }
 
-    /** Returns the view's rows of the graph's current batch, valid until {@link #releaseBatch}; null if there is none. */
-    public @Nullable RowBatch selectRows() {
-        int conjunctCount = view.conjuncts.length;
+    /** Passes the view's rows of the graph's current batch to the consumer, if there are any. */
+    public final void pushRows(Operator consumer) {
         view.selectAvailableRows();
+        for (int conjunct = 0; view.getSelection().getCount() > 0 && !deferRows(conjunct, consumer); conjunct++) {
+            if (shouldCompact(conjunct, consumer)) {
+                pushCompactRows(conjunct, consumer);
+                return;
+            }
+            if (conjunct == view.conjuncts.length) {
+                consumer.consume(view);
+                return;
+            }
+            view.applyConjuncts(conjunct, conjunct + 1);
+        }
+    }
+
+    /** Returns true if it retains the rows, which satisfy the conjuncts below {@code nextConjunct}, for a later call. */
+    boolean deferRows(int nextConjunct, Operator consumer) {
+        return false;
+    }
+
+    private boolean shouldCompact(int nextConjunct, Operator consumer) {
         if (view.getRowCount() < MINIMUM_ROW_COUNT) {
-            return view.applyConjuncts(0, conjunctCount) ? view : null;
+            return false;
         }
         if (Double.isNaN(earlyFraction)) {
             earlyFraction = estimateBreakEvenFraction(cheapConjunctCount);
-            lateFraction = prefersCompactBatches ? MAXIMUM_FRACTION : estimateBreakEvenFraction(conjunctCount);
+            lateFraction = consumer.prefersCompactBatches()
+                    ? MAXIMUM_FRACTION
+                    : estimateBreakEvenFraction(view.conjuncts.length);
         }
-        if (!view.applyConjuncts(0, cheapConjunctCount)) {
-            return null;
-        }
-        if (selectsLessThan(earlyFraction)) {
-            return compactRows(cheapConjunctCount);
-        }
-        if (!view.applyConjuncts(cheapConjunctCount, conjunctCount)) {
-            return null;
-        }
-        return selectsLessThan(lateFraction) ? compactRows(conjunctCount) : view;
+        double fraction = (double) view.getSelection().getCount() / view.getRowCount();
+        return (nextConjunct == cheapConjunctCount && fraction < earlyFraction)
+                || (nextConjunct == view.conjuncts.length && fraction < lateFraction);
     }
 
-    public void releaseBatch() {
-        if (isCompact && compactGraph != null) {
-            compactGraph.releaseVectors();
-        }
-        isCompact = false;
-    }
-
-    private boolean selectsLessThan(double fraction) {
-        return view.getSelection().getCount() < fraction * view.getRowCount();
-    }
-
-    private @Nullable RowBatch compactRows(int firstConjunct) {
+    private void pushCompactRows(int firstConjunct, Operator consumer) {
         if (compactGraph == null) {
             compactGraph = new CompactGraph(view);
         }
-        isCompact = true;
-        return compactGraph.selectRows(view.getSelection(), firstConjunct);
+        try {
+            RowBatch rows = compactGraph.selectRows(view.getSelection(), firstConjunct);
+            if (rows != null) {
+                consumer.consume(rows);
+            }
+        } finally {
+            compactGraph.releaseVectors();
+        }
     }
 
     /**

@@ -137,10 +137,16 @@ final class Arithmetic {
 
     private static int getResultBits(Function function, Node[] operands, int depth) {
         return switch (function) {
-            case ADD, SUBTRACT, BIT_AND, BIT_OR, BIT_XOR ->
-                Math.max(getBits(operands[0], depth), getBits(operands[1], depth)) + 1;
+            case BIT_AND, BIT_OR, BIT_XOR -> Math.max(getBits(operands[0], depth), getBits(operands[1], depth));
+            case ADD, SUBTRACT -> Math.max(getBits(operands[0], depth), getBits(operands[1], depth)) + 1;
             case MULTIPLY -> getBits(operands[0], depth) + getBits(operands[1], depth);
-            case DIVIDE, ABS -> getBits(operands[0], depth) + 1;
+            // Only a division by -1 can increase the bit count.
+            case DIVIDE ->
+                getBits(operands[0], depth)
+                        + (operands[1] instanceof ConstantNode node && node.value instanceof Long divisor && divisor > 0
+                                ? 0
+                                : 1);
+            case ABS -> getBits(operands[0], depth) + 1;
             case MOD -> getBits(operands[1], depth);
             case SIGN -> 2;
             default -> Long.SIZE;

@@ -1,26 +1,22 @@
 package org.skyshard.executor.expression;
 
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
-import org.skyshard.executor.expression.graph.CaseNode;
-import org.skyshard.executor.expression.graph.CompactRuns;
-import org.skyshard.executor.expression.graph.ConstantNode;
-import org.skyshard.executor.expression.graph.ExpressionGraph;
+import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.KernelNode;
-import org.skyshard.executor.expression.graph.LogicalNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
-import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -28,19 +24,16 @@ import org.skyshard.executor.operator.Selection;
  * and every expression then runs on short, contiguous vectors. A value that the shared graph computes for all rows
  * anyway is gathered from there instead.
  */
-final class CompactGraph {
+final class CompactGraph extends NodeCopier {
     private static final double GATHER_NANOS = 2 * Operation.SIMD_NANOS;
 
     /** A cheaper expression, such as a cast, is computed again: its input has fewer bytes, and is often gathered anyway. */
     private static final double MINIMUM_SHARED_NANOS = 0.3;
 
-    private final ExpressionGraph graph;
-    private final IdentityHashMap<Node, Node> copies = new IdentityHashMap<>();
     private final RowIndexes input = new RowIndexes();
     private final Node sourceRows;
     private final RowView view;
     private final ReleaseSchedule schedule;
-    private final CompactRuns parentRuns = new CompactRuns();
 
     /** Both are present if the view reads its parent table. */
     private @Nullable ParentMapping sourceMapping;
@@ -93,7 +86,6 @@ final class CompactGraph {
     /** The view's rows in the compact batch. */
     private final class CompactView extends RowView {
         private final RowView source;
-        private final CompactRuns runs = new CompactRuns();
 
         CompactView(RowView source) {
             super(CompactGraph.this.graph, copyNodes(source.conjuncts), copyNodes(source.columns));
@@ -103,12 +95,21 @@ final class CompactGraph {
         @Override
         public @Nullable Runs getRuns(int index) {
             Runs sourceRuns = source.getRuns(index);
-            return sourceRuns == null ? null : runs.convertRuns(sourceRuns, input.sourceSelection.getBitmap());
+            if (sourceRuns == null) {
+                return null;
+            }
+            if (parentMapping != null) {
+                return parentMapping.getRuns();
+            }
+            try (ArrayLease lease = new ArrayLease()) {
+                SelectedRuns runs = SelectedRuns.findRuns(sourceRuns, input.sourceSelection.getBitmap(), lease);
+                return new Runs(Arrays.copyOf(runs.offsets(), runs.count() + 1), runs.count());
+            }
         }
     }
 
     CompactGraph(RowView source) {
-        graph = new ExpressionGraph(source.getGraph().pool);
+        super(source.getGraph());
         sourceRows = graph.getInputNode(0, DataType.INTEGER);
         view = new CompactView(source);
         schedule = new ReleaseSchedule(List.of(view));
@@ -123,7 +124,8 @@ final class CompactGraph {
         input.sourceSelection = rows;
         input.allRows.setAll(rows.getCount());
         if (sourceMapping != null && parentMapping != null) {
-            parentMapping.setSelectedChildren(sourceMapping, rows, parentRuns);
+            parentMapping.setOrphans(0);
+            parentMapping.appendSelectedChildren(sourceMapping, rows);
         }
         graph.beginBatch(input);
         view.selectAvailableRows();
@@ -135,27 +137,13 @@ final class CompactGraph {
         graph.releaseScratch();
     }
 
-    private Node[] copyNodes(Node[] nodes) {
-        return Arrays.stream(nodes).map(this::copyNode).toArray(Node[]::new);
+    @Override
+    Node copyKernel(KernelNode source, Node[] arguments) {
+        return new SharedKernelNode(source, arguments);
     }
 
-    private Node copyNode(Node source) {
-        Node copy = copies.get(source);
-        if (copy == null) {
-            copy = switch (source) {
-                case ConstantNode constant -> graph.getConstant(constant.type, constant.value);
-                case KernelNode kernel -> new SharedKernelNode(kernel, copyNodes(kernel.arguments));
-                case CaseNode _ -> new CaseNode(graph, copyNodes(source.arguments));
-                case LogicalNode logical -> new LogicalNode(graph, logical.getFunction(), copyNodes(source.arguments));
-                case ParentNode parent -> new ParentNode(graph, getParentMapping(parent.mapping), parent.arguments[0]);
-                default -> gatherValues(source);
-            };
-            copies.put(source, copy);
-        }
-        return copy;
-    }
-
-    private ParentMapping getParentMapping(ParentMapping source) {
+    @Override
+    ParentMapping getParentMapping(ParentMapping source) {
         sourceMapping = source;
         if (parentMapping == null) {
             parentMapping = new ParentMapping(source.parentGraph);
@@ -163,7 +151,8 @@ final class CompactGraph {
         return parentMapping;
     }
 
-    private Node gatherValues(Node source) {
+    @Override
+    Node copyInput(InputNode source) {
         Kernel kernel = (arguments, rowCount, output) -> output.gatherRows(
                 source.evaluate(input.sourceSelection), ((IntColumn) arguments[0]).values(), rowCount);
         return new KernelNode(

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.expression.graph.CaseNode;
 import org.skyshard.executor.expression.graph.ConstantNode;
@@ -41,6 +42,10 @@ public final class Conditions {
     /** Returns the condition that holds wherever the given one does not. */
     public static Node createComplement(Node condition) {
         return condition.graph.applyOperation(Signature.IS_NOT_TRUE, PredicateKernels.createIsNotTrue(), condition);
+    }
+
+    public static Node createIsNonNegative(Node integer) {
+        return Comparisons.create(Comparison.GREATER_OR_EQUAL, integer, integer.graph.getConstant(DataType.INTEGER, 0));
     }
 
     public static Node createIsNotNull(Node value) {
@@ -109,6 +114,24 @@ public final class Conditions {
             return new Node[0];
         }
         return condition.signature == Function.AND ? condition.arguments : new Node[] {condition};
+    }
+
+    /** Returns the condition of {@code CASE WHEN condition THEN 1 ELSE 0 END}, and null for any other number. */
+    static @Nullable Node findIndicatedCondition(Node number) {
+        Node source = Conversions.removeWidening(number);
+        boolean isIndicator = source.signature instanceof ConstantChoice(int trueValue, int falseValue)
+                ? trueValue == 1 && falseValue == 0
+                : source instanceof CaseNode
+                        && source.arguments.length == 3
+                        && isNumber(source.arguments[1], 1)
+                        && isNumber(source.arguments[2], 0);
+        return isIndicator ? source.arguments[0] : null;
+    }
+
+    private static boolean isNumber(Node node, int expected) {
+        return node instanceof ConstantNode constant
+                && constant.value instanceof Number number
+                && number.doubleValue() == expected;
     }
 
     private static boolean isTrue(ConstantNode condition) {

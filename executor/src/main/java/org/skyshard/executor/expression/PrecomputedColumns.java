@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.expression.Arithmetic.ConstantDividend;
 import org.skyshard.executor.expression.Arithmetic.WithConstant;
 import org.skyshard.executor.expression.graph.ConstantNode;
@@ -40,7 +41,9 @@ public final class PrecomputedColumns {
      * row of the table matches: the join discards or replaces those values.
      */
     Node replaceFunction(Node node) {
-        if (node.type != DataType.DOUBLE || node.canFail || node.ownNanosPerRow < Operation.SCALAR_NANOS) {
+        if (node.type != DataType.DOUBLE
+                || node.canFail
+                || !(node.ownNanosPerRow >= Operation.SCALAR_NANOS || savesLookup(node))) {
             return node;
         }
         List<Object> description = new ArrayList<>();
@@ -75,6 +78,18 @@ public final class PrecomputedColumns {
         return lookup;
     }
 
+    /** Returns true if the node combines lookups of different columns, in a table small enough for many precomputed ones. */
+    private static boolean savesLookup(Node node) {
+        if (node.arguments.length != 2) {
+            return false;
+        }
+        Node left = findLookup(node.arguments[0], new ArrayList<>());
+        Node right = left == null ? null : findLookup(node.arguments[1], new ArrayList<>());
+        return right != null
+                && right != left
+                && ((LookupColumn) right.signature).tableRowCount() <= MAXIMUM_VALUE_COUNT / 8;
+    }
+
     private static boolean isFunction(Object signature) {
         return signature instanceof Function
                 || signature instanceof WithConstant
@@ -85,7 +100,9 @@ public final class PrecomputedColumns {
     private synchronized @Nullable LookupColumn computeColumn(Node node, List<Object> description, int rowCount) {
         if (!columns.containsKey(description) && rowCount > 0 && valueCount + rowCount <= MAXIMUM_VALUE_COUNT) {
             valueCount += rowCount;
-            columns.put(description, new LookupColumn(computeValues(node, rowCount), rowCount));
+            columns.put(
+                    description,
+                    new LookupColumn(Vectors.copyRange(computeValues(node, rowCount), 0, rowCount), rowCount));
         }
         return columns.get(description);
     }

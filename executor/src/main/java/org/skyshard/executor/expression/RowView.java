@@ -87,6 +87,12 @@ public class RowView implements RowBatch {
     }
 
     @Override
+    public long @Nullable [] findIndicator(int index) {
+        Node condition = Conditions.findIndicatedCondition(columns[index]);
+        return condition == null ? null : condition.evaluateBitmap(selection);
+    }
+
+    @Override
     public Object getColumnKey(int index) {
         return columns[index];
     }

@@ -28,6 +28,9 @@ final class BroadcastLookups {
     /** Columns are indexed by key if that takes at most this many elements for each row. */
     private static final int MAXIMUM_ELEMENTS_PER_ROW = 16;
 
+    /** A longer column misses the cache, where the bitmap of present rows does not. */
+    private static final int MAXIMUM_MARKED_ROW_COUNT = 1 << 17;
+
     private BroadcastLookups() {}
 
     static boolean isSupportedKey(DataType type) {
@@ -71,11 +74,13 @@ final class BroadcastLookups {
                     rowsByKey[index] = row;
                     Bitmaps.set(presentKeys, index + 1);
                 }
+                Batch values = gatherColumns(join, right, rowsByKey);
                 return new ViewJoin.Broadcast(
                         List.of(firstKey, lastIndex),
                         UniqueKeyIndex.createSequenceLookup(firstKey, rowsByKey.length),
-                        gatherColumns(join, right, rowsByKey),
+                        values,
                         presentKeys,
+                        markAbsentRows(values, presentKeys),
                         0);
             }
         }
@@ -90,7 +95,29 @@ final class BroadcastLookups {
                 (arguments, rowCount, output) -> findGroups(table, arguments[0], rowCount, output.getInts(rowCount)),
                 DataType.INTEGER,
                 (keyType == DataType.VARCHAR ? 1 : 6) * Operation.SCALAR_NANOS);
-        return new ViewJoin.Broadcast(lookup, lookup, gatherColumns(join, right, rows), null, table.getRetainedBytes());
+        return new ViewJoin.Broadcast(
+                lookup, lookup, gatherColumns(join, right, rows), null, -1, table.getRetainedBytes());
+    }
+
+    /**
+     * Writes -1 at the absent rows of the first column of non-negative integers, such as group numbers, and returns its
+     * index, or -1. One lookup then both tests and reads a row.
+     */
+    private static int markAbsentRows(Batch values, long[] presentRows) {
+        int rowCount = values.rowCount();
+        for (int index = 0;
+                rowCount <= MAXIMUM_MARKED_ROW_COUNT && index < values.columns().size();
+                index++) {
+            if (values.getColumn(index) instanceof IntColumn(int[] integers, long[] nulls)
+                    && nulls == null
+                    && Arrays.stream(integers, 0, rowCount).allMatch(value -> value >= 0)) {
+                for (int row = 0; row < rowCount; row++) {
+                    integers[row] = Bitmaps.isSet(presentRows, row + 1) ? integers[row] : -1;
+                }
+                return index;
+            }
+        }
+        return -1;
     }
 
     /** Omits the key, which equals the left row's. */

@@ -35,4 +35,9 @@ final class UnionOperator extends ForwardingOperator {
             downstream.flush();
         }
     }
+
+    @Override
+    public boolean prefersLargeBatches() {
+        return downstream.prefersLargeBatches();
+    }
 }

@@ -165,7 +165,14 @@ final class ViewCompiler {
                 broadcast.signature(),
                 broadcast.rowLookup(),
                 broadcast.presentRows() == null ? leftKey : Conversions.removeWidening(leftKey));
-        matchConjuncts.add(testRowExists(rows, broadcast.presentRows()));
+        int markerColumn = broadcast.markerColumn();
+        matchConjuncts.add(
+                markerColumn < 0
+                        ? testRowExists(rows, broadcast.presentRows())
+                        : Conditions.createIsNonNegative(new LookupColumn(
+                                        broadcast.values().getColumn(markerColumn),
+                                        broadcast.values().rowCount())
+                                .createNode(rows, DataType.INTEGER)));
         Iterator<ColumnVector> values = broadcast.values().columns().iterator();
         List<Node> columns = new ArrayList<>();
         for (DataType type : PlanTypes.getOutputTypes(node.getInputs(1))) {

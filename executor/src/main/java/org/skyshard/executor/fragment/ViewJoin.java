@@ -31,9 +31,15 @@ sealed interface ViewJoin {
      * @param rowLookup maps a key to a row of {@code values}
      * @param values the right input's columns, without the key
      * @param presentRows if present, has bit i + 1 set if row i of {@code values} is a row of the right input
+     * @param markerColumn an INTEGER column of {@code values} that is negative exactly at the absent rows, or -1
      */
     record Broadcast(
-            Object signature, Operation rowLookup, Batch values, long @Nullable [] presentRows, long indexBytes)
+            Object signature,
+            Operation rowLookup,
+            Batch values,
+            long @Nullable [] presentRows,
+            int markerColumn,
+            long indexBytes)
             implements ViewJoin {
         @Override
         public int keyIndex() {

@@ -21,18 +21,14 @@ final class ViewOperator extends ForwardingOperator {
         super(downstream);
         graph = new ExpressionGraph(BufferPool.CURRENT_THREAD);
         RowView compiled = new ViewCompiler(plan, graph, null).compileView(node);
-        view = new AdaptiveView(compiled, downstream.prefersCompactBatches());
+        view = new AdaptiveView(compiled);
         schedule = new ReleaseSchedule(List.of(compiled));
     }
 
     @Override
     public void consume(RowBatch batch) {
         graph.beginBatch(batch);
-        RowBatch rows = view.selectRows();
-        if (rows != null) {
-            downstream.consume(rows);
-        }
-        view.releaseBatch();
+        view.pushRows(downstream);
         schedule.releaseAfter(0);
         graph.releaseScratch();
     }

@@ -1,6 +1,5 @@
 package org.skyshard.executor.hash;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,7 @@ public final class CachedGroupTable {
         try (ArrayLease lease = new ArrayLease()) {
             int[] cells = cache.computeCells(keys, rowCount, lease);
             if (count < rowCount) {
-                CompressKernels.compressValues(cells, selection, rowCount, cells);
+                CompressKernels.compressValues(cells, selection, rowCount, cells, 0);
             }
             int[] misses = lease.takeInts(count);
             int missCount = cache.findGroups(cells, count, groupIds, misses);
@@ -117,14 +116,14 @@ public final class CachedGroupTable {
             int insertedCount = 0;
             boolean cacheIsComplete = cache.getStoredGroupCount() == table.getGroupCount();
             boolean inRange = true;
+            int[] insertedPositions = lease.takeInts(missCount);
             for (int miss = 0; miss < missCount; miss++) {
                 int position = misses[miss];
-                int index = cache.reserveCell(cells[position], insertedCount);
-                if (index == insertedCount) {
+                if (cache.reserveCell(cells[position])) {
+                    insertedPositions[insertedCount] = position;
                     insertedRows[insertedCount++] = rows[position];
+                    inRange &= cells[position] > 0;
                 }
-                groupIds[position] = index;
-                inRange &= cells[position] > 0;
             }
             int[] insertedIds = lease.takeInts(insertedCount);
             if (inRange && cacheIsComplete) {
@@ -133,12 +132,16 @@ public final class CachedGroupTable {
             } else {
                 table.insertRows(keys, insertedRows, insertedCount, insertedIds);
             }
-            for (int miss = 0; miss < missCount; miss++) {
-                int position = misses[miss];
-                groupIds[position] = insertedIds[groupIds[position]];
-                if (!cache.storeGroup(cells[position], groupIds[position])) {
+            for (int index = 0; index < insertedCount; index++) {
+                if (!cache.storeGroup(cells[insertedPositions[index]], insertedIds[index])) {
                     uncachedRowCount++;
                 }
+            }
+            for (int miss = 0; insertedCount < missCount && miss < missCount; miss++) {
+                groupIds[misses[miss]] = cache.getGroup(cells[misses[miss]]);
+            }
+            for (int index = 0; index < insertedCount; index++) {
+                groupIds[insertedPositions[index]] = insertedIds[index];
             }
         }
     }
@@ -155,16 +158,16 @@ public final class CachedGroupTable {
 
     private void replaceCache() {
         int groupCount = table.getGroupCount();
-        int[] groups = IntStream.range(0, groupCount).toArray();
-        List<ColumnVector> groupKeys = new ArrayList<>();
-        for (int key = 0; key < keyCount; key++) {
-            groupKeys.add(getKeyColumn(key, groups, groupCount));
-        }
+
         // Many groups show their ranges, unless the keys have already left those of a cache.
         double marginFraction = denseCache == null && groupCount > CACHE_CREATION_ROW_COUNT ? 1.0 / 32 : 1.0 / 4;
         // A cache that misses as soon as it is created, or cannot be created, is not worth frequent attempts.
-        denseCache = groupCount > groupCountAtCacheCreation
-                ? DenseGroupCache.createCache(groupKeys, groupCount, table.getInterners(), marginFraction)
+        boolean isCandidate = groupCount > groupCountAtCacheCreation
+                && (groupCount <= 4 * FIRST_SAMPLE_ROW_COUNT
+                        || DenseGroupCache.mayBeDense(
+                                getKeys(FIRST_SAMPLE_ROW_COUNT), FIRST_SAMPLE_ROW_COUNT, groupCount));
+        denseCache = isCandidate
+                ? DenseGroupCache.createCache(getKeys(groupCount), groupCount, table.getInterners(), marginFraction)
                 : null;
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
@@ -174,5 +177,12 @@ public final class CachedGroupTable {
         if (denseCache != null) {
             table.releaseSlots();
         }
+    }
+
+    private List<ColumnVector> getKeys(int groupCount) {
+        int[] groups = IntStream.range(0, groupCount).toArray();
+        return IntStream.range(0, keyCount)
+                .mapToObj(key -> getKeyColumn(key, groups, groupCount))
+                .toList();
     }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -15,6 +14,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
+import org.skyshard.executor.kernel.BlendKernels;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -51,10 +51,30 @@ final class DenseGroupCache {
     /** Returns a cache of all groups, given their keys, or null if it would be too sparse. Each range extends by {@code marginFraction} of its size on both sides. */
     static @Nullable DenseGroupCache createCache(
             List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners, double marginFraction) {
+        DenseKernels.Dimension[] dimensions = findDimensions(groupKeys, groupCount, groupCount, marginFraction);
+        if (dimensions == null) {
+            return null;
+        }
+        int cellCount = 1;
+        for (DenseKernels.Dimension dimension : dimensions) {
+            cellCount *= dimension.size() + 1;
+        }
+        DenseGroupCache cache = new DenseGroupCache(interners, dimensions, cellCount);
+        cache.storeAllGroups(groupKeys, groupCount);
+        return cache;
+    }
+
+    /** Returns false if the keys of some of the groups already show that a cache would be too sparse. */
+    static boolean mayBeDense(List<ColumnVector> sampleKeys, int sampleCount, int groupCount) {
+        return findDimensions(sampleKeys, sampleCount, groupCount, 0) != null;
+    }
+
+    private static DenseKernels.Dimension @Nullable [] findDimensions(
+            List<ColumnVector> groupKeys, int groupCount, int totalGroupCount, double marginFraction) {
         if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
             return null;
         }
-        long cellLimit = Math.clamp((long) CELLS_PER_GROUP * groupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);
+        long cellLimit = Math.clamp((long) CELLS_PER_GROUP * totalGroupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);
         DenseKernels.Dimension[] dimensions = new DenseKernels.Dimension[groupKeys.size()];
         long cellCount = 1;
         for (int key = 0; key < dimensions.length; key++) {
@@ -92,9 +112,7 @@ final class DenseGroupCache {
             dimensions[key] = new DenseKernels.Dimension(minimum - margin, (int) size, (int) cellCount, grid);
             cellCount *= size + 1;
         }
-        DenseGroupCache cache = new DenseGroupCache(interners, dimensions, (int) cellCount);
-        cache.storeAllGroups(groupKeys, groupCount);
-        return cache;
+        return dimensions;
     }
 
     /** Returns the cell of each of the first {@code count} rows, which is not positive outside the ranges. */
@@ -102,7 +120,7 @@ final class DenseGroupCache {
         int[] cells = lease.takeInts(count);
         Arrays.fill(cells, 0, count, 1);
         for (int key = 0; key < dimensions.length; key++) {
-            addKey(key, keys.get(key), count, cells);
+            addKey(key, widenReals(keys.get(key), count, lease), count, cells);
         }
         return cells;
     }
@@ -119,23 +137,27 @@ final class DenseGroupCache {
     /** Looks up the cells, which it makes zero outside the ranges. Lists the positions that miss, and returns their count. */
     int findGroups(int[] cells, int count, int[] groupIds, int[] misses) {
         DenseKernels.zeroNegatives(cells, count);
-        Prefetch.loadArray(cellGroups, count);
+        if (Prefetch.areScattered(cells, count)) {
+            Prefetch.loadArray(cellGroups, count);
+        }
         loadGroups(cellGroups, cells, count, groupIds);
         return DenseKernels.listNegatives(groupIds, count, misses);
     }
 
-    /**
-     * Marks a cell that missed with {@code index}, until {@link #storeGroup}. Returns the cell's earlier mark if it has one, and otherwise {@code index}.
-     */
-    int reserveCell(int cell, int index) {
+    /** Returns true if the cell is empty or outside the ranges. An empty one is then reserved for {@link #storeGroup}. */
+    boolean reserveCell(int cell) {
         if (cellGroups[cell] != GroupTable.ABSENT) {
-            return cellGroups[cell];
+            return false;
         }
         if (cell > 0) {
-            cellGroups[cell] = index;
+            cellGroups[cell] = 0;
             storedGroupCount++;
         }
-        return index;
+        return true;
+    }
+
+    int getGroup(int cell) {
+        return cellGroups[cell];
     }
 
     /** Sets the group of a reserved cell. Returns false if the cell is outside the ranges. */
@@ -171,16 +193,30 @@ final class DenseGroupCache {
     }
 
     private void addKey(int key, ColumnVector column, int count, int[] cells) {
+        long[] nulls = switch (column) {
+            case IntColumn integers -> integers.nulls();
+            case LongColumn longs -> longs.nulls();
+            case BooleanColumn booleans -> booleans.nulls();
+            default -> null;
+        };
+        if (nulls == null) {
+            addTerms(key, column, count, cells);
+            return;
+        }
+        // The term of NULL is zero, but the kernels use the arbitrary values of those rows.
+        try (ArrayLease lease = new ArrayLease()) {
+            int[] previousCells = lease.takeInts(count);
+            System.arraycopy(cells, 0, previousCells, 0, count);
+            addTerms(key, column, count, cells);
+            BlendKernels.blendRows(previousCells, nulls, count, cells);
+        }
+    }
+
+    private void addTerms(int key, ColumnVector column, int count, int[] cells) {
         DenseKernels.Dimension dimension = dimensions[key];
         switch (column) {
-            case IntColumn(int[] values, long[] nulls) -> {
-                DenseKernels.addIntegers(values, count, dimension, cells);
-                removeNullTerms(column, nulls, count, dimension, cells);
-            }
-            case LongColumn(long[] values, long[] nulls) -> {
-                DenseKernels.addLongs(values, count, dimension, cells);
-                removeNullTerms(column, nulls, count, dimension, cells);
-            }
+            case IntColumn(int[] values, long[] _) -> DenseKernels.addIntegers(values, count, dimension, cells);
+            case LongColumn(long[] values, long[] _) -> DenseKernels.addLongs(values, count, dimension, cells);
             case DoubleColumn(double[] values)
             when dimension.grid().equals(KeyGrid.INTEGERS) -> DenseKernels.addDoubles(values, count, dimension, cells);
             case DoubleColumn(double[] values) -> {
@@ -190,12 +226,11 @@ final class DenseGroupCache {
                     DenseKernels.addDoubles(indexes, count, dimension, cells);
                 }
             }
-            case BooleanColumn(long[] values, long[] nulls) -> {
+            case BooleanColumn(long[] values, long[] _) -> {
                 int[] terms = {dimension.computeTerm(0), dimension.computeTerm(1)};
                 for (int i = 0; i < count; i++) {
                     cells[i] += terms[(int) (values[i >>> 6] >>> i) & 1];
                 }
-                removeNullTerms(column, nulls, count, dimension, cells);
             }
             case BytesColumn(int[] codes, BytesDictionary dictionary)
             when dictionary.size() <= MAXIMUM_DICTIONARY_SIZE ->
@@ -208,17 +243,15 @@ final class DenseGroupCache {
         }
     }
 
-    /** Subtracts the terms that the kernels computed from the arbitrary values of NULL rows. */
-    private void removeNullTerms(
-            ColumnVector column, long @Nullable [] nulls, int count, DenseKernels.Dimension dimension, int[] cells) {
-        for (int word = 0; nulls != null && word < Bitmaps.getWordCount(count); word++) {
-            for (long bits = nulls[word]; bits != 0; bits &= bits - 1) {
-                int i = (word << 6) + Long.numberOfTrailingZeros(bits);
-                if (i < count) {
-                    cells[i] -= dimension.computeTerm((long) getNumber(column, i));
-                }
-            }
+    private static ColumnVector widenReals(ColumnVector column, int count, ArrayLease lease) {
+        if (!(column instanceof FloatColumn(float[] values))) {
+            return column;
         }
+        double[] doubles = lease.takeDoubles(count);
+        for (int i = 0; i < count; i++) {
+            doubles[i] = values[i];
+        }
+        return new DoubleColumn(doubles);
     }
 
     /** A string that is interned later stays out of range until the cache is replaced. */
@@ -244,7 +277,8 @@ final class DenseGroupCache {
             case BooleanColumn booleans -> booleans.isTrue(row) ? 1 : 0;
             case BytesColumn strings ->
                 strings.dictionary().size() <= MAXIMUM_DICTIONARY_SIZE ? strings.codes()[row] : Double.NaN;
-            case FloatColumn _, DecimalColumn _ -> Double.NaN;
+            case FloatColumn floats -> floats.values()[row];
+            case DecimalColumn _ -> Double.NaN;
         };
     }
 }

@@ -7,6 +7,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.executor.aggregate.clustered.Clusters;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
@@ -124,7 +125,8 @@ public final class JoinBuild implements Operator {
         if (runs == null) {
             return batch.getSelection();
         }
-        Clusters clusters = Clusters.createFromRuns(runs, batch.getSelection(), batch.getRowCount());
+        Clusters clusters =
+                Clusters.createFromRuns(runs, batch.getSelection(), batch.getRowCount(), ArrayLease.UNPOOLED);
         return firstRows.setRows(clusters.firstRows(), clusters.getCount(), batch.getRowCount());
     }
 

@@ -60,7 +60,7 @@ public final class BufferPool {
 
     /** Rounds up so that batches of slightly different sizes, with a few spare rows, reuse the same arrays. */
     public static int getCapacity(int rowCount) {
-        if (rowCount <= SPARE_ROW_COUNT || rowCount > 1 << 18) {
+        if (rowCount <= SPARE_ROW_COUNT || rowCount > 1 << 16) {
             return rowCount;
         }
         return Integer.highestOneBit(2 * (rowCount - SPARE_ROW_COUNT) - 1) + SPARE_ROW_COUNT;

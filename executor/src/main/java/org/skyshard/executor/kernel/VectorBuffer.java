@@ -102,20 +102,25 @@ public final class VectorBuffer {
         int capacity = rows.getCount() + ArrayLease.PADDING;
         return switch (source) {
             case FloatColumn(float[] values) -> {
-                CompressKernels.compressValues(values, rows, rowCount, getFloats(capacity));
+                CompressKernels.compressValues(values, rows, rowCount, getFloats(capacity), 0);
                 yield new FloatColumn(getFloats(capacity));
             }
             case DoubleColumn(double[] values) -> {
-                CompressKernels.compressValues(values, rows, rowCount, getDoubles(capacity));
+                CompressKernels.compressValues(values, rows, rowCount, getDoubles(capacity), 0);
                 yield new DoubleColumn(getDoubles(capacity));
             }
             case IntColumn(int[] values, long[] nulls)
             when nulls == null -> {
-                CompressKernels.compressValues(values, rows, rowCount, getInts(capacity));
+                CompressKernels.compressValues(values, rows, rowCount, getInts(capacity), 0);
                 yield new IntColumn(getInts(capacity), null);
             }
+            case LongColumn(long[] values, long[] nulls)
+            when nulls == null -> {
+                CompressKernels.compressValues(values, rows, rowCount, getLongs(capacity), 0);
+                yield new LongColumn(getLongs(capacity), null);
+            }
             case BytesColumn(int[] codes, BytesDictionary dictionary) -> {
-                CompressKernels.compressValues(codes, rows, rowCount, getInts(capacity));
+                CompressKernels.compressValues(codes, rows, rowCount, getInts(capacity), 0);
                 yield new BytesColumn(getInts(capacity), dictionary);
             }
             default -> gatherRows(source, rows.getRows(), rows.getCount());

@@ -1,10 +1,8 @@
 package org.skyshard.executor.operator;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
@@ -20,34 +18,63 @@ import org.skyshard.common.vector.Vectors;
  * thus use the same few arrays, which stay in the cache, and no operator retains memory in proportion to a batch.
  *
  * <p>Contents are arbitrary. An array has at least {@link #PADDING} elements beyond the requested count, so that vector
- * loops need no scalar tail. Only the thread that creates a lease may use or close it. The arrays of a lease that is never closed are left to the garbage collector.
+ * loops need no scalar tail. Only the thread that creates a lease may use or close it. It must be closed.
  */
 public final class ArrayLease implements AutoCloseable {
     public static final int PADDING = 64;
 
     /** Size class k serves up to {@code 2^k * SMALLEST_CAPACITY + PADDING} elements. Larger arrays are not pooled. */
-    private static final int SIZE_CLASS_COUNT = 12;
+    private static final int SIZE_CLASS_COUNT = 11;
 
     private static final int SMALLEST_CAPACITY = 64;
-    private static final ThreadLocal<ThreadPools> POOLS = ThreadLocal.withInitial(ThreadPools::new);
+    private static final int TYPE_COUNT = 4;
+    private static final int NO_SLOT = -1;
+    private static final ThreadLocal<ThreadPool> POOLS = ThreadLocal.withInitial(ThreadPool::new);
 
-    private final ThreadPools pools = POOLS.get();
-    private final List<Loan<?>> loans = new ArrayList<>(0);
+    /** Allocates new arrays, which stay valid. Any thread may use it. */
+    public static final ArrayLease UNPOOLED = new ArrayLease(null);
+
+    private final @Nullable ThreadPool pool;
+
+    /** The head of the list of this lease's slots. */
+    private int lastSlot = NO_SLOT;
+
+    public ArrayLease() {
+        this(POOLS.get());
+    }
+
+    private ArrayLease(@Nullable ThreadPool pool) {
+        this.pool = pool;
+    }
 
     public int[] takeInts(int count) {
-        return takeArray(pools.ints, count, int[]::new);
+        return (int[]) takeArray(0, count, int[]::new);
     }
 
     public long[] takeLongs(int count) {
-        return takeArray(pools.longs, count, long[]::new);
+        return (long[]) takeArray(1, count, long[]::new);
     }
 
     public float[] takeFloats(int count) {
-        return takeArray(pools.floats, count, float[]::new);
+        return (float[]) takeArray(2, count, float[]::new);
     }
 
     public double[] takeDoubles(int count) {
-        return takeArray(pools.doubles, count, double[]::new);
+        return (double[]) takeArray(3, count, double[]::new);
+    }
+
+    /** Returns an array whose first {@code count} elements are zero. */
+    public int[] takeZeroInts(int count) {
+        int[] array = takeInts(count);
+        Arrays.fill(array, 0, count, 0);
+        return array;
+    }
+
+    /** Returns an array that starts with {@code source[start, start + count)}. */
+    public int[] copyInts(int[] source, int start, int count) {
+        int[] array = takeInts(count);
+        System.arraycopy(source, start, array, 0, count);
+        return array;
     }
 
     /** Returns an array whose first {@code count} elements are zero. */
@@ -76,44 +103,60 @@ public final class ArrayLease implements AutoCloseable {
 
     @Override
     public void close() {
-        while (!loans.isEmpty()) {
-            loans.removeLast().returnArray();
+        while (pool != null && lastSlot != NO_SLOT) {
+            lastSlot = pool.releaseSlot(lastSlot);
         }
     }
 
-    private <T> T takeArray(List<ArrayDeque<T>> pool, int count, IntFunction<T> allocator) {
+    private Object takeArray(int typeIndex, int count, IntFunction<Object> allocator) {
         int multiple = Math.max(0, count - PADDING - 1) / SMALLEST_CAPACITY;
         int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(multiple);
-        if (sizeClass >= SIZE_CLASS_COUNT) {
+        if (pool == null || sizeClass >= SIZE_CLASS_COUNT) {
             return allocator.apply(Math.addExact(count, PADDING));
         }
-        ArrayDeque<T> freeArrays = pool.get(sizeClass);
-        T array = freeArrays.isEmpty()
-                ? allocator.apply((SMALLEST_CAPACITY << sizeClass) + 2 * PADDING)
-                : freeArrays.removeLast();
-        loans.add(new Loan<>(freeArrays, array));
-        return array;
-    }
-
-    private record Loan<T>(ArrayDeque<T> freeArrays, T array) {
-        void returnArray() {
-            freeArrays.addLast(array);
+        int list = sizeClass * TYPE_COUNT + typeIndex;
+        if (pool.firstFreeSlots[list] == NO_SLOT) {
+            pool.addArray(list, allocator.apply((SMALLEST_CAPACITY << sizeClass) + 2 * PADDING));
         }
+        int slot = pool.firstFreeSlots[list];
+        pool.firstFreeSlots[list] = pool.nextSlots[slot];
+        pool.nextSlots[slot] = lastSlot;
+        lastSlot = slot;
+        return pool.arrays[slot];
     }
 
-    /** The free arrays of each type and size class. The most recently returned one is reused first. */
-    private static final class ThreadPools {
-        final List<ArrayDeque<int[]>> ints = createPool();
-        final List<ArrayDeque<long[]>> longs = createPool();
-        final List<ArrayDeque<float[]>> floats = createPool();
-        final List<ArrayDeque<double[]>> doubles = createPool();
+    /**
+     * Each array has a slot, which is in the list of a lease or in the free list of its type and size class. The lists link
+     * indexes, so that taking an array allocates nothing and needs no write barrier.
+     */
+    private static final class ThreadPool {
+        final int[] firstFreeSlots = new int[SIZE_CLASS_COUNT * TYPE_COUNT];
+        Object[] arrays = new Object[0];
+        int[] nextSlots = new int[0];
+        private int[] freeLists = new int[0];
+        private int slotCount;
 
-        private static <T> List<ArrayDeque<T>> createPool() {
-            List<ArrayDeque<T>> pool = new ArrayList<>(SIZE_CLASS_COUNT);
-            while (pool.size() < SIZE_CLASS_COUNT) {
-                pool.add(new ArrayDeque<>(0));
+        ThreadPool() {
+            Arrays.fill(firstFreeSlots, NO_SLOT);
+        }
+
+        void addArray(int freeList, Object array) {
+            if (slotCount == arrays.length) {
+                arrays = Arrays.copyOf(arrays, 2 * slotCount + 8);
+                nextSlots = Arrays.copyOf(nextSlots, arrays.length);
+                freeLists = Arrays.copyOf(freeLists, arrays.length);
             }
-            return pool;
+            arrays[slotCount] = array;
+            freeLists[slotCount] = freeList;
+            releaseSlot(slotCount++);
+        }
+
+        /** Returns the slot that followed it. */
+        int releaseSlot(int slot) {
+            int next = nextSlots[slot];
+            nextSlots[slot] = firstFreeSlots[freeLists[slot]];
+            firstFreeSlots[freeLists[slot]] = slot;
+            return next;
         }
     }
 }

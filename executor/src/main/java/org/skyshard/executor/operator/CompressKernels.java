@@ -1,11 +1,14 @@
 package org.skyshard.executor.operator;
 
+import java.lang.reflect.Array;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.GatherKernels;
 
 /**
  * Copies the selected ones among the first {@code rowCount} elements of an array to the start of another, which needs
@@ -28,24 +31,53 @@ public final class CompressKernels {
 
     private CompressKernels() {}
 
-    public static void compressValues(int[] source, Selection selection, int rowCount, int[] target) {
-        if (!isFasterThanGather(selection, rowCount, LANES)) {
-            int[] rows = selection.getRows();
-            for (int i = 0, count = selection.getCount(); i < count; i++) {
-                target[i] = source[rows[i]];
-            }
-            return;
+    /** Writes from {@code offset} on, and returns the end. Both arrays are int[], float[], long[] or double[]. */
+    public static <T> int compressValues(T source, Selection selection, int rowCount, T target, int offset) {
+        int laneCount = source instanceof int[] || source instanceof float[] ? LANES : WIDE_LANES;
+        int end = offset + selection.getCount();
+        if ((long) laneCount * selection.getCount() <= rowCount) {
+            gatherValues(source, selection.getRows(), selection.getCount(), target, offset);
+            return end;
         }
         long[] words = selection.getBitmap();
-        int position = 0;
-        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
-            long word = words[start >>> 6];
-            if (word == 0) {
+        int wordCount = Math.min(Bitmaps.getWordCount(rowCount), Array.getLength(source) >>> 6);
+        int position = switch (source) {
+            case int[] values -> compressWords(values, words, wordCount, (int[]) target, offset);
+            case float[] values -> compressWords(values, words, wordCount, (float[]) target, offset);
+            case long[] values -> compressWords(values, words, wordCount, (long[]) target, offset);
+            default -> compressWords((double[]) source, words, wordCount, (double[]) target, offset);
+        };
+        if (position < end) {
+            // The source ends within the last word.
+            int[] rows = new int[end - position];
+            long bits = words[wordCount];
+            for (int i = 0; i < rows.length; i++, bits &= bits - 1) {
+                rows[i] = (wordCount << 6) + Long.numberOfTrailingZeros(bits);
+            }
+            gatherValues(source, rows, rows.length, target, position);
+        }
+        return end;
+    }
+
+    private static <T> void gatherValues(T source, int[] rows, int count, T target, int offset) {
+        switch (source) {
+            case int[] values -> GatherKernels.gather(values, rows, 0, (int[]) target, offset, count);
+            case float[] values -> GatherKernels.gather(values, rows, 0, (float[]) target, offset, count);
+            case long[] values -> GatherKernels.gather(values, rows, 0, (long[]) target, offset, count);
+            default -> GatherKernels.gather((double[]) source, rows, 0, (double[]) target, offset, count);
+        }
+    }
+
+    private static int compressWords(int[] source, long[] words, int wordCount, int[] target, int offset) {
+        int position = offset;
+        for (int word = 0; word < wordCount; word++) {
+            long wordBits = words[word];
+            if (wordBits == 0) {
                 continue;
             }
             for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-                int bits = (int) (word >>> lane) & (1 << LANES) - 1;
-                IntVector vector = IntVector.fromArray(INTS, source, start + lane);
+                int bits = (int) (wordBits >>> lane) & (1 << LANES) - 1;
+                IntVector vector = IntVector.fromArray(INTS, source, (word << 6) + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(INTS, bits))
                         : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES).selectFrom(vector);
@@ -53,30 +85,19 @@ public final class CompressKernels {
                 position += Integer.bitCount(bits);
             }
         }
-        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
-            target[position] = source[row];
-            position += (int) (words[row >>> 6] >>> row) & 1;
-        }
+        return position;
     }
 
-    public static void compressValues(float[] source, Selection selection, int rowCount, float[] target) {
-        if (!isFasterThanGather(selection, rowCount, LANES)) {
-            int[] rows = selection.getRows();
-            for (int i = 0, count = selection.getCount(); i < count; i++) {
-                target[i] = source[rows[i]];
-            }
-            return;
-        }
-        long[] words = selection.getBitmap();
-        int position = 0;
-        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
-            long word = words[start >>> 6];
-            if (word == 0) {
+    private static int compressWords(float[] source, long[] words, int wordCount, float[] target, int offset) {
+        int position = offset;
+        for (int word = 0; word < wordCount; word++) {
+            long wordBits = words[word];
+            if (wordBits == 0) {
                 continue;
             }
             for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-                int bits = (int) (word >>> lane) & (1 << LANES) - 1;
-                FloatVector vector = FloatVector.fromArray(FLOATS, source, start + lane);
+                int bits = (int) (wordBits >>> lane) & (1 << LANES) - 1;
+                FloatVector vector = FloatVector.fromArray(FLOATS, source, (word << 6) + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(FLOATS, bits))
                         : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES)
@@ -86,30 +107,19 @@ public final class CompressKernels {
                 position += Integer.bitCount(bits);
             }
         }
-        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
-            target[position] = source[row];
-            position += (int) (words[row >>> 6] >>> row) & 1;
-        }
+        return position;
     }
 
-    public static void compressValues(long[] source, Selection selection, int rowCount, long[] target) {
-        if (!isFasterThanGather(selection, rowCount, WIDE_LANES)) {
-            int[] rows = selection.getRows();
-            for (int i = 0, count = selection.getCount(); i < count; i++) {
-                target[i] = source[rows[i]];
-            }
-            return;
-        }
-        long[] words = selection.getBitmap();
-        int position = 0;
-        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
-            long word = words[start >>> 6];
-            if (word == 0) {
+    private static int compressWords(long[] source, long[] words, int wordCount, long[] target, int offset) {
+        int position = offset;
+        for (int word = 0; word < wordCount; word++) {
+            long wordBits = words[word];
+            if (wordBits == 0) {
                 continue;
             }
             for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
-                int bits = (int) (word >>> lane) & (1 << WIDE_LANES) - 1;
-                LongVector vector = LongVector.fromArray(LONGS, source, start + lane);
+                int bits = (int) (wordBits >>> lane) & (1 << WIDE_LANES) - 1;
+                LongVector vector = LongVector.fromArray(LONGS, source, (word << 6) + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(LONGS, bits))
                         : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
@@ -119,30 +129,19 @@ public final class CompressKernels {
                 position += Integer.bitCount(bits);
             }
         }
-        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
-            target[position] = source[row];
-            position += (int) (words[row >>> 6] >>> row) & 1;
-        }
+        return position;
     }
 
-    public static void compressValues(double[] source, Selection selection, int rowCount, double[] target) {
-        if (!isFasterThanGather(selection, rowCount, WIDE_LANES)) {
-            int[] rows = selection.getRows();
-            for (int i = 0, count = selection.getCount(); i < count; i++) {
-                target[i] = source[rows[i]];
-            }
-            return;
-        }
-        long[] words = selection.getBitmap();
-        int position = 0;
-        for (int start = 0; start < (rowCount & -Long.SIZE); start += Long.SIZE) {
-            long word = words[start >>> 6];
-            if (word == 0) {
+    private static int compressWords(double[] source, long[] words, int wordCount, double[] target, int offset) {
+        int position = offset;
+        for (int word = 0; word < wordCount; word++) {
+            long wordBits = words[word];
+            if (wordBits == 0) {
                 continue;
             }
             for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
-                int bits = (int) (word >>> lane) & (1 << WIDE_LANES) - 1;
-                DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, start + lane);
+                int bits = (int) (wordBits >>> lane) & (1 << WIDE_LANES) - 1;
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, (word << 6) + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(DOUBLES, bits))
                         : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
@@ -152,14 +151,7 @@ public final class CompressKernels {
                 position += Integer.bitCount(bits);
             }
         }
-        for (int row = rowCount & -Long.SIZE; row < rowCount; row++) {
-            target[position] = source[row];
-            position += (int) (words[row >>> 6] >>> row) & 1;
-        }
-    }
-
-    private static boolean isFasterThanGather(Selection selection, int rowCount, int laneCount) {
-        return (long) laneCount * selection.getCount() > rowCount;
+        return position;
     }
 
     private static int[] createPermutations(int intsPerElement) {

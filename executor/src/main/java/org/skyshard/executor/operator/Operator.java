@@ -21,6 +21,11 @@ public interface Operator extends AutoCloseable {
         return false;
     }
 
+    /** Returns true if the operator has a high cost for each batch and reads most of its columns, so that joining small batches pays. */
+    default boolean prefersLargeBatches() {
+        return false;
+    }
+
     /** Releases this operator's memory and spill files. */
     @Override
     default void close() {}

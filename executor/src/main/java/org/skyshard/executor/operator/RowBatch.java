@@ -36,6 +36,11 @@ public interface RowBatch {
         return false;
     }
 
+    /** If the column is known to be 1 where a condition holds and 0 elsewhere, returns the bitmap of that condition. */
+    default long @Nullable [] findIndicator(int index) {
+        return null;
+    }
+
     /**
      * Returns the runs of equal values of a parent ID column if the scan knows them. No such run continues in
      * another batch.

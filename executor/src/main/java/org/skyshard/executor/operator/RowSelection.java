@@ -2,11 +2,12 @@ package org.skyshard.executor.operator;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 
 /** A reusable selection that owns its arrays and converts between its representations on first use. */
 public final class RowSelection implements Selection {
-    private static final int[] IDENTITY = IntStream.rangeClosed(0, 1 << 17).toArray();
+    private static final int[] IDENTITY = IntStream.rangeClosed(0, 1 << 16).toArray();
 
     private static final long[] NO_WORDS = {};
     private static final int[] NO_ROWS = {};
@@ -14,6 +15,7 @@ public final class RowSelection implements Selection {
     /** Conversion writes this many indexes at once at most, and so may write them beyond the last one. */
     private static final int SPARE_ROW_COUNT = Math.max(UNROLL_COUNT, RowIndexKernels.LANE_COUNT);
 
+    private final @Nullable ArrayLease lease;
     private long[] bitmap = NO_WORDS;
     private int[] rows = NO_ROWS;
     private int rowCount;
@@ -24,6 +26,15 @@ public final class RowSelection implements Selection {
     /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
     public static int[] getIdentity(int count) {
         return count <= IDENTITY.length ? IDENTITY : IntStream.range(0, count).toArray();
+    }
+
+    public RowSelection() {
+        lease = null;
+    }
+
+    /** The selection takes its arrays from the lease, and is valid until that is closed. */
+    public RowSelection(ArrayLease lease) {
+        this.lease = lease;
     }
 
     public static RowSelection createAll(int rowCount) {
@@ -125,15 +136,18 @@ public final class RowSelection implements Selection {
         if (!hasRows) {
             reserveRows();
             if (count == rowCount) {
-                for (int row = 0; row < count; row++) {
-                    rows[row] = row;
-                }
+                Arrays.setAll(rows, row -> row);
             } else {
                 convertBitmapToRows();
             }
             hasRows = true;
         }
         return rows;
+    }
+
+    @Override
+    public boolean isListedBy(int[] candidate) {
+        return count == rowCount ? candidate == IDENTITY : hasRows && rows == candidate;
     }
 
     private void convertBitmapToRows() {
@@ -160,7 +174,9 @@ public final class RowSelection implements Selection {
 
     private void reserveRows() {
         if (rows.length < count + SPARE_ROW_COUNT) {
-            rows = new int[Math.min(rowCount + (rowCount >> 3), count * 2) + SPARE_ROW_COUNT];
+            rows = lease != null
+                    ? lease.takeInts(count)
+                    : new int[Math.min(rowCount + (rowCount >> 3), count * 2) + SPARE_ROW_COUNT];
         }
     }
 
@@ -168,7 +184,7 @@ public final class RowSelection implements Selection {
         rowCount = batchRowCount;
         int wordCount = Bitmaps.getWordCount(batchRowCount);
         if (bitmap.length < wordCount) {
-            bitmap = new long[wordCount];
+            bitmap = lease != null ? lease.takeLongs(wordCount) : new long[wordCount];
         }
         return wordCount;
     }

@@ -9,4 +9,7 @@ public interface Selection {
 
     /** Returns the selected row indexes, ascending, in the first {@link #getCount()} elements. */
     int[] getRows();
+
+    /** Returns true if the array is the one that {@link #getRows} has returned. */
+    boolean isListedBy(int[] rows);
 }

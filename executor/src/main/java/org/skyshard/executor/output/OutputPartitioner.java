@@ -29,7 +29,7 @@ import org.skyshard.plan.StageOutput;
 public final class OutputPartitioner implements Operator {
     private static final int DIRECT_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
 
-    /** A shared scan has larger batches than the readers of its output should hold. */
+    /** The children of one parent form one batch, which may be larger than the readers of the output should hold. */
     private static final int MAXIMUM_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
     private static final long MAXIMUM_PENDING_BYTES = 8 << 20;

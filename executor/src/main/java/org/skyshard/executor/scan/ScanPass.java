@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.executor.expression.AdaptiveView;
+import org.skyshard.executor.expression.CoalescingView;
 import org.skyshard.executor.expression.ReleaseSchedule;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
@@ -19,7 +20,6 @@ import org.skyshard.executor.fragment.CompiledInstance;
 import org.skyshard.executor.fragment.Pipeline;
 import org.skyshard.executor.fragment.TableRowBatch;
 import org.skyshard.executor.kernel.BufferPool;
-import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
 
 /**
@@ -35,6 +35,9 @@ final class ScanPass {
     private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
+
+    /** The operators and states of fewer queries stay in the cache between batches. */
+    private static final int MINIMUM_COALESCING_QUERY_COUNT = 4;
 
     private final int maximumBatchRowCount;
     private int batchRowCount;
@@ -101,7 +104,13 @@ final class ScanPass {
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
         table.compiledConsumers.add(new Consumer(
                 address,
-                new AdaptiveView(view, pipeline.head().prefersCompactBatches()),
+                table.parentMapping == null
+                        ? new AdaptiveView(view)
+                        : new CoalescingView(
+                                view,
+                                table.parentMapping,
+                                table.idColumn,
+                                pipeline.source().getOutputTypesCount()),
                 pipeline.source().getScan().getColumnsList()));
     }
 
@@ -168,7 +177,9 @@ final class ScanPass {
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {
+                beginCoalescing(child.table());
                 scanChildren(execution, child, firstRow, firstRow + rowCount);
+                endCoalescing(execution, child.table());
             }
         }
         if (execution.slice.includesOrphans()) {
@@ -187,7 +198,7 @@ final class ScanPass {
                 endParent++;
             }
             if (offsets[endParent] > firstRow) {
-                child.mapping().setChildren(offsets, firstParent, endParent, 0);
+                child.mapping().setChildren(offsets, firstParent, endParent);
                 child.batch()
                         .setRange(
                                 firstRow,
@@ -196,6 +207,20 @@ final class ScanPass {
                 pushBatch(execution, child.table(), child.batch());
             }
             firstParent = endParent;
+        }
+    }
+
+    private static void beginCoalescing(TableScan child) {
+        if (child.consumers.size() >= MINIMUM_COALESCING_QUERY_COUNT) {
+            child.consumers.forEach(consumer -> ((CoalescingView) consumer.view()).beginCoalescing());
+        }
+    }
+
+    private static void endCoalescing(SliceExecution execution, TableScan child) {
+        for (Consumer consumer : child.consumers) {
+            CoalescingView view = (CoalescingView) consumer.view();
+            execution.runStep(consumer.address(), (_, pipeline) -> view.flushRows(pipeline.head()));
+            view.endCoalescing();
         }
     }
 
@@ -217,12 +242,10 @@ final class ScanPass {
 
             execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
                 instance.getFragment().getContext().checkCancelled();
-                RowBatch rows = pipeline.head().isSatisfied() ? null : view.selectRows();
-                if (rows != null) {
-                    pipeline.head().consume(rows);
+                if (!pipeline.head().isSatisfied()) {
+                    view.pushRows(pipeline.head());
                 }
             });
-            view.releaseBatch();
             Objects.requireNonNull(schedule, "schedule").releaseAfter(table.firstViewIndex + index);
         }
     }

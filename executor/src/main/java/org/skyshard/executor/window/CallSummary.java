@@ -11,6 +11,7 @@ import org.skyshard.executor.aggregate.range.BlockAggregates;
 import org.skyshard.executor.aggregate.range.RangeAggregator;
 import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.plan.WindowCalls;
@@ -94,6 +95,7 @@ final class CallSummary {
                 Frames.isUnbounded(call.getEnd()) ? endBlock : blockCount);
         List<Ranges> frames = Frames.computeFrames(call, excerpt);
         return new RangeAggregator(call.getAggregate())
-                .aggregateRanges(excerpt.getBatch(), excerpt.getRows(), frames, outsideStates, context);
+                .aggregateRanges(
+                        excerpt.getBatch(), excerpt.getRows(), frames, outsideStates, context, ArrayLease.UNPOOLED);
     }
 }

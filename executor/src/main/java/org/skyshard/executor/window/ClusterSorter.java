@@ -30,8 +30,14 @@ final class ClusterSorter {
     }
 
     private OrderedRows sortPartitions(RowBatch batch, int[] rows, Segments partitions, ArrayLease lease) {
-        int[] sorted =
-                orderKeys.isEmpty() ? rows : SegmentSorter.sortSegments(batch, orderKeys, rows, partitions, lease);
-        return new OrderedRows(batch, orderKeys, sorted, partitions, null, lease);
+        if (orderKeys.isEmpty()) {
+            return new OrderedRows(batch, orderKeys, rows, partitions, null, lease);
+        }
+        SegmentSorter.SortedRows sorted = SegmentSorter.sortSegments(batch, orderKeys, rows, partitions, lease);
+        OrderedRows ordered = new OrderedRows(batch, orderKeys, sorted.rows(), partitions, null, lease);
+        if (!sorted.mayHaveTies()) {
+            ordered.assumeDistinctKeys();
+        }
+        return ordered;
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.aggregate.range.Ranges;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.WindowCall;
 
 /** Computes the frame of each position, as up to three disjoint ranges in window order. */
@@ -73,6 +74,9 @@ final class Frames {
         if (unit == WindowCall.FrameUnit.RANGE && kind != WindowCall.Bound.Kind.CURRENT_ROW) {
             return RangeBounds.computeBounds(bound, side, ordered);
         }
+        if (unit != WindowCall.FrameUnit.ROWS && kind == WindowCall.Bound.Kind.CURRENT_ROW) {
+            return expandBounds(ordered.getPeerGroups(), side);
+        }
         long shift = getShift(bound, side);
         Segments peers = unit == WindowCall.FrameUnit.ROWS ? null : ordered.getPeerGroups();
         int[] peerIndexes = peers == null ? null : peers.computeSegmentIndexes();
@@ -114,11 +118,13 @@ final class Frames {
 
     /** Returns the start (side 0) or the end (side 1) of each position's segment. */
     static int[] expandBounds(Segments segments, int side) {
-        int[] bounds = segments.computeSegmentIndexes();
-        for (int i = 0; i < bounds.length; i++) {
-            bounds[i] = segments.offsets()[bounds[i] + side];
+        int count = segments.getPositionCount();
+        if (segments.count() == count) {
+            return Indexes.createSequence(side, count);
         }
-        return bounds;
+        try (ArrayLease lease = new ArrayLease()) {
+            return Arrays.copyOf(segments.expandValues(segments.offsets(), side, lease.takeInts(count)), count);
+        }
     }
 
     private static int[] combineBounds(int[] first, int[] second, IntBinaryOperator operator) {

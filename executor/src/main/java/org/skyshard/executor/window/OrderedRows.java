@@ -6,11 +6,14 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RunKernels;
 import org.skyshard.plan.SortKey;
 
 /**
@@ -32,7 +35,7 @@ final class OrderedRows {
             int[] rows,
             Segments partitions,
             @Nullable PartitionExcerpt excerpt) {
-        this(batch, orderKeys, rows, partitions, excerpt, new ArrayLease());
+        this(batch, orderKeys, rows, partitions, excerpt, ArrayLease.UNPOOLED);
     }
 
     /** Results take their arrays from the lease. */
@@ -72,6 +75,10 @@ final class OrderedRows {
         return rows;
     }
 
+    InputRows getInputRows() {
+        return InputRows.createFromBatchRows(batch, rows, getCount());
+    }
+
     Segments getPartitions() {
         return partitions;
     }
@@ -94,6 +101,39 @@ final class OrderedRows {
         return peerGroups;
     }
 
+    /** Makes each row a peer group of its own. */
+    void assumeDistinctKeys() {
+        peerGroups = new Segments(Indexes.getIdentity(getCount() + 1), getCount());
+    }
+
+    /** Converts a column that is indexed by partition to one that is indexed by batch row. */
+    ColumnVector expandPartitionValues(ColumnVector source) {
+        int count = partitions.count();
+        if (batch.getSelection().isListedBy(rows)) {
+            // The rows are ascending, so each partition can fill the rows up to the next one.
+            int[] offsets = lease.takeInts(count);
+            for (int partition = 0; partition < count; partition++) {
+                offsets[partition] = rows[partitions.offsets()[partition]];
+            }
+            offsets[count] = rows[getCount() - 1] + 1;
+            int[] identity = Indexes.getIdentity(count);
+            if (source instanceof DoubleColumn(double[] values)) {
+                return new DoubleColumn(RunKernels.expandValues(
+                        values, identity, offsets, count, lease.takeDoubles(batch.getRowCount())));
+            }
+            if (source instanceof FloatColumn(float[] values)) {
+                return new FloatColumn(RunKernels.expandValues(
+                        values, identity, offsets, count, lease.takeFloats(batch.getRowCount())));
+            }
+            if (source instanceof LongColumn(long[] values, long[] nulls) && nulls == null) {
+                return new LongColumn(
+                        RunKernels.expandValues(values, identity, offsets, count, lease.takeLongs(batch.getRowCount())),
+                        null);
+            }
+        }
+        return scatterValues(source, partitions.computeSegmentIndexes(lease.takeInts(getCount())));
+    }
+
     /** Converts a column that is indexed by position to one that is indexed by batch row. */
     ColumnVector scatterValues(ColumnVector values) {
         return scatterValues(values, Indexes.getIdentity(getCount()));
@@ -103,16 +143,12 @@ final class OrderedRows {
     ColumnVector scatterValues(ColumnVector source, int[] sourceRows) {
         if (source instanceof DoubleColumn(double[] values)) {
             double[] output = lease.takeDoubles(batch.getRowCount());
-            for (int i = 0; i < getCount(); i++) {
-                output[rows[i]] = sourceRows[i] < 0 ? Double.NaN : values[sourceRows[i]];
-            }
+            scatterDoubles(values, sourceRows, rows, getCount(), output);
             return new DoubleColumn(output);
         }
         if (source instanceof FloatColumn(float[] values)) {
             float[] output = lease.takeFloats(batch.getRowCount());
-            for (int i = 0; i < getCount(); i++) {
-                output[rows[i]] = sourceRows[i] < 0 ? Float.NaN : values[sourceRows[i]];
-            }
+            scatterFloats(values, sourceRows, rows, getCount(), output);
             return new FloatColumn(output);
         }
         int[] sourceRowOfBatchRow = new int[batch.getRowCount()];
@@ -120,5 +156,22 @@ final class OrderedRows {
             sourceRowOfBatchRow[rows[i]] = sourceRows[i];
         }
         return Vectors.gather(source, sourceRowOfBatchRow, batch.getRowCount());
+    }
+
+    /** Source row -1 is too frequent for a branch. It sets all bits, which is a NaN. */
+    private static void scatterDoubles(
+            double[] values, int[] sourceRows, int[] targetRows, int count, double[] output) {
+        for (int i = 0; i < count; i++) {
+            int sign = sourceRows[i] >> 31;
+            output[targetRows[i]] =
+                    Double.longBitsToDouble(Double.doubleToRawLongBits(values[sourceRows[i] - sign]) | sign);
+        }
+    }
+
+    private static void scatterFloats(float[] values, int[] sourceRows, int[] targetRows, int count, float[] output) {
+        for (int i = 0; i < count; i++) {
+            int sign = sourceRows[i] >> 31;
+            output[targetRows[i]] = Float.intBitsToFloat(Float.floatToRawIntBits(values[sourceRows[i] - sign]) | sign);
+        }
     }
 }

@@ -11,6 +11,7 @@ import org.skyshard.executor.aggregate.range.BlockTree;
 import org.skyshard.executor.aggregate.range.RangeAggregator;
 import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.WindowCall;
 
@@ -96,7 +97,12 @@ final class SpilledAggregate implements SpilledCall {
                 .toArray();
         return new RangeAggregator(call.getAggregate())
                 .aggregateRanges(
-                        new PlainRowBatch(rows), positions, loadedParts, tree.serializeRanges(innerBlocks), context);
+                        new PlainRowBatch(rows),
+                        positions,
+                        loadedParts,
+                        tree.serializeRanges(innerBlocks),
+                        context,
+                        ArrayLease.UNPOOLED);
     }
 
     /** Returns the number of rows before a loaded block that are not loaded. */

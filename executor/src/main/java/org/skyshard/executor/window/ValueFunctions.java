@@ -137,6 +137,10 @@ final class ValueFunctions {
         }
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
+            if (Math.abs(shift) == 1) {
+                sourceRows[shift < 0 ? offsets[partition] : offsets[partition + 1] - 1] = NO_ROW;
+                continue;
+            }
             int missingCount = Math.min(Math.abs(shift), offsets[partition + 1] - offsets[partition]);
             int start = shift < 0 ? offsets[partition] : offsets[partition + 1] - missingCount;
             for (int i = start; i < start + missingCount; i++) {

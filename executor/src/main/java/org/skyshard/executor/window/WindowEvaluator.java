@@ -62,12 +62,11 @@ final class WindowEvaluator {
     private ColumnVector evaluateAggregate(WindowCall call, RangeAggregator aggregator, OrderedRows ordered) {
         if (WindowCalls.coversPartition(call, !window.getOrderKeysList().isEmpty())) {
             Segments partitions = ordered.getPartitions();
-            return ordered.scatterValues(
-                    aggregator.aggregateSegments(ordered.getBatch(), ordered.getRows(), partitions),
-                    partitions.computeSegmentIndexes(ordered.getLease().takeInts(ordered.getCount())));
+            return ordered.expandPartitionValues(aggregator.aggregateSegments(
+                    ordered.getBatch(), ordered.getInputRows(), partitions, ordered.getLease()));
         }
         List<Ranges> frames = Frames.computeFrames(call, ordered);
-        return ordered.scatterValues(
-                aggregator.aggregateRanges(ordered.getBatch(), ordered.getRows(), frames, null, context));
+        return ordered.scatterValues(aggregator.aggregateRanges(
+                ordered.getBatch(), ordered.getRows(), frames, null, context, ordered.getLease()));
     }
 }

@@ -182,6 +182,25 @@ class AggregateOperatorsTest {
                 .endsWith(-Math.nextDown(0x1p25), 0.0);
     }
 
+    /** The first batch decides whether a count adds its valid rows or subtracts its NULLs from the shared counts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsValuesWhoseShareOfNullsChanges(boolean startsWithNulls) {
+        List<DataType> types = List.of(DataType.INTEGER, DataType.DOUBLE);
+        List<List<Object>> rows = IntStream.range(0, 60_000)
+                .mapToObj(row -> Arrays.<Object>asList(
+                        row % 2, (row % 10 < 8) == (row < 30_000 == startsWithNulls) ? null : 1.0))
+                .toList();
+        Aggregate aggregate = Aggregate.newBuilder()
+                .addKeyColumns(0)
+                .addCalls(RandomRows.createCall(AggregateFunction.COUNT, types, List.of(1)))
+                .build();
+        OperatorHarness harness = new OperatorHarness(spillDirectory, LARGE_MEMORY_BYTES, new Random(2));
+
+        assertThat(runComplete(harness, types, aggregate, rows, -1))
+                .containsExactlyInAnyOrder(List.of(0, 15_000L), List.of(1, 15_000L));
+    }
+
     @Test
     void roundsVarianceOfManyRowsCorrectly() {
         Random random = new Random(3);

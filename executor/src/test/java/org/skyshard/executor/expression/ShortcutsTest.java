@@ -1,7 +1,5 @@
 package org.skyshard.executor.expression;
 
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.plan.ValueType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.executor.expression.Expressions.createCall;
 import static org.skyshard.executor.expression.Expressions.createCast;
@@ -26,11 +24,13 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
 
 /** Each rewrite or fast path gives the result of the plain computation, also at its boundaries. */
 class ShortcutsTest {
@@ -218,8 +218,11 @@ class ShortcutsTest {
                     positions,
                     row -> replaceNan(StrictMath.pow(ra[row], 0.5)));
             double exponent = new double[] {3, 4, -1, -2}[trial % 4];
- verifyRows(createCall(DOUBLE, Function.POWER, RA, exponent), positions, computeGeneralPowers(exponent)::getObject);
- double base = trial % 2 == 0 || Double.isNaN(ra[1]) ? 10 : ra[1];
+            verifyRows(
+                    createCall(DOUBLE, Function.POWER, RA, exponent),
+                    positions,
+                    computeGeneralPowers(exponent)::getObject);
+            double base = trial % 2 == 0 || Double.isNaN(ra[1]) ? 10 : ra[1];
             Arrays.fill(ra, base);
             ColumnVector powers = new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
                     .evaluate(new PlainRowBatch(positions));
@@ -249,9 +252,21 @@ class ShortcutsTest {
     @Test
     void dividesIntegersOf32BitsByAConstantExactly() {
         for (int trial = 0; trial < 1000; trial++) {
-            long divisor = trial == 0 ? Integer.MAX_VALUE : Math.max(2, (1L << random.nextInt(31)) + random.nextInt(-1, 2) * random.nextInt(1, 1 + trial));
+            long divisor = trial == 0
+                    ? Integer.MAX_VALUE
+                    : Math.max(2, (1L << random.nextInt(31)) + random.nextInt(-1, 2) * random.nextLong(1, 1L + trial));
             int multiple = (int) (Integer.MAX_VALUE / divisor * divisor);
-            int[] values = {0, -1, Integer.MIN_VALUE, Integer.MAX_VALUE, random.nextInt(), multiple - 1, multiple, -multiple, 1 - multiple};
+            int[] values = {
+                0,
+                -1,
+                Integer.MIN_VALUE,
+                Integer.MAX_VALUE,
+                random.nextInt(),
+                multiple - 1,
+                multiple,
+                -multiple,
+                1 - multiple
+            };
             Batch batch = new Batch(values.length, List.of(new IntColumn(values, null)));
             Expression column = createCall(BIGINT, Function.CAST, createColumn(0, ValueType.INTEGER));
 
@@ -333,10 +348,11 @@ class ShortcutsTest {
                         .toList());
     }
 
-private ColumnVector computeGeneralPowers(double exponent) {
-   double[] exponents = new double[ROW_COUNT];
-   Arrays.fill(exponents, exponent);
-   return new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
-       .evaluate(new PlainRowBatch(new Batch(ROW_COUNT, List.of(new DoubleColumn(ra), new DoubleColumn(exponents)))));
-}
+    private ColumnVector computeGeneralPowers(double exponent) {
+        double[] exponents = new double[ROW_COUNT];
+        Arrays.fill(exponents, exponent);
+        return new ExpressionEvaluator(createCall(DOUBLE, Function.POWER, RA, DEC))
+                .evaluate(new PlainRowBatch(
+                        new Batch(ROW_COUNT, List.of(new DoubleColumn(ra), new DoubleColumn(exponents)))));
+    }
 }

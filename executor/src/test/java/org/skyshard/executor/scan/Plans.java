@@ -2,7 +2,11 @@ package org.skyshard.executor.scan;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.skyshard.executor.expression.Literals;
+import org.skyshard.plan.Aggregate;
+import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Call;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Filter;
@@ -12,6 +16,7 @@ import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Project;
 import org.skyshard.plan.UnionAll;
+import org.skyshard.plan.ValueType;
 
 /** Short constructors for plan nodes. */
 final class Plans {
@@ -92,6 +97,24 @@ final class Plans {
                 .addInputs(second)
                 .addAllOutputTypes(first.getOutputTypesList())
                 .setUnionAll(UnionAll.getDefaultInstance())
+                .build();
+    }
+
+    /** Groups by all columns, of which the first is clustered, and appends COUNT(*). */
+    static PlanNode countEqualRowsByCluster(PlanNode input) {
+        return PlanNode.newBuilder()
+                .addInputs(input)
+                .addAllOutputTypes(input.getOutputTypesList())
+                .addOutputTypes(ValueType.BIGINT)
+                .setAggregate(Aggregate.newBuilder()
+                        .setMode(Aggregate.Mode.COMPLETE)
+                        .setClusteredColumn(0)
+                        .addAllKeyColumns(IntStream.range(0, input.getOutputTypesCount())
+                                .boxed()
+                                .toList())
+                        .addCalls(AggregateCall.newBuilder()
+                                .setFunction(AggregateFunction.COUNT)
+                                .setResultType(ValueType.BIGINT)))
                 .build();
     }
 }

@@ -21,6 +21,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -251,6 +252,49 @@ class SharedScanTest {
             verifiedCount++;
         }
         assertThat(verifiedCount).isGreaterThan(10);
+    }
+
+    /** The selected rows of many batches are buffered, and those of the larger filters overflow the buffer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void matchesReferenceForSelectiveAggregatesThatCoalesceBatches(int seed) {
+        Random random = new Random(seed);
+        RandomChunk chunk = new RandomChunk(random, 900);
+        RandomPlans plans = new RandomPlans(random, new HashMap<>());
+        IdentityHashMap<Query, List<List<Object>>> expectedGroups = new IdentityHashMap<>();
+        List<FragmentInstance> instances = new ArrayList<>();
+        while (instances.size() < 16) {
+            // IDs are multiples of 3. The selectivity changes at one of them.
+            Expression remainder = createCall(ValueType.BIGINT, Function.MOD, ID, 3 * random.nextLong(2, 12));
+            Expression condition = createTest(
+                    Function.OR,
+                    createTest(Function.EQUAL, remainder, 0L),
+                    createTest(Function.GREATER, ID, random.nextLong(1500, 3000)));
+            PlanNode children = plans.addFilter(createFilter(createScan(CHILD), condition));
+            PlanNode rows = plans.addProject(
+                    random.nextBoolean() ? plans.joinInputs(children, plans.createTable(PARENT), 0) : children,
+                    List.of(ID, TEXT));
+            Multiset<List<Object>> counts;
+            try {
+                counts = normalizeRows(new ReferenceExecutor(chunk).execute(rows));
+            } catch (ArithmeticException _) {
+                continue;
+            }
+            Query query = Query.start(chunk, Stage.Kind.CHUNKS, Plans.countEqualRowsByCluster(rows));
+            instances.add(query.instance());
+            expectedGroups.put(
+                    query,
+                    counts.entrySet().stream()
+                            .map(entry -> Stream.concat(entry.getElement().stream(), Stream.of((long) entry.getCount()))
+                                    .toList())
+                            .toList());
+        }
+
+        SharedScan scan = new SharedScanExecutor(700);
+        scan.execute(chunk, new Slice(PARENT, 0, 100, false), instances);
+        scan.execute(chunk, new Slice(PARENT, 100, 900, true), instances);
+
+        expectedGroups.forEach(Query::verifyOutput);
     }
 
     @Test

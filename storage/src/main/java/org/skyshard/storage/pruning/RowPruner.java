@@ -91,10 +91,14 @@ public final class RowPruner {
             return;
         }
         PageDirectory pages = visit.getParquetTable(range.table()).getDirectory();
-        for (int page = 0; page < pages.getPageCount(); page++) {
-            if (pages.getMinimum(range.column(), page) <= range.maximum()
-                    && pages.getMaximum(range.column(), page) >= range.minimum()) {
-                selectParents(range.table(), pages.getFirstRow(page), pages.getFirstRow(page + 1), rows);
+        for (int page = 0, firstPage = 0; page <= pages.getPageCount(); page++) {
+            if (page == pages.getPageCount()
+                    || !(pages.getMinimum(range.column(), page) <= range.maximum()
+                            && pages.getMaximum(range.column(), page) >= range.minimum())) {
+                if (firstPage < page) {
+                    selectParents(range.table(), pages.getFirstRow(firstPage), pages.getFirstRow(page), rows);
+                }
+                firstPage = page + 1;
             }
         }
     }

@@ -213,9 +213,10 @@ final class ResultComparator {
             // values.
             Optional<List<Object>> match = rowCounts.keySet().stream()
                     .filter(other -> countMatches(row, other) == outputs.size())
-                    .max(Comparator.comparingLong(other -> IntStream.range(0, outputs.size())
-                            .filter(column -> Objects.equals(row.get(column), other.get(column)))
-                            .count()));
+                    .max(Comparator.<List<Object>>comparingLong(other -> IntStream.range(0, outputs.size())
+                                    .filter(column -> Objects.equals(row.get(column), other.get(column)))
+                                    .count())
+                            .thenComparingDouble(other -> -sumDifferences(row, other)));
             if (match.isPresent()) {
                 rowCounts.compute(match.get(), (_, count) -> count == 1 ? null : count - 1);
                 if (rowCounts.isEmpty()) {
@@ -225,6 +226,17 @@ final class ResultComparator {
             }
         }
         return null;
+    }
+
+    /** Choosing the least difference within a wide tolerance keeps augmenting paths, which take quadratic time, rare. */
+    private static double sumDifferences(List<Object> row, List<Object> other) {
+        return IntStream.range(0, row.size())
+                .mapToDouble(
+                        column -> row.get(column) instanceof Double first && other.get(column) instanceof Double second
+                                ? Math.abs(first - second)
+                                : 0)
+                .filter(Double::isFinite)
+                .sum();
     }
 
     private List<Object> findNearest(

@@ -20,14 +20,19 @@ public interface Accumulator {
     void addRows(List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease);
 
     /**
-     * As {@link #addRows}, for the only input of a new accumulator. The state may then use arrays of {@code stateLease}, and is valid until that is closed.
+     * As {@link #addRows}, for the only input of a new accumulator. The state and its results may then use arrays of
+     * {@code stateLease}, and are valid until that is closed.
      */
     default void addOnlyRows(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+        takeArraysFrom(stateLease);
         try (ArrayLease lease = new ArrayLease()) {
             addRows(arguments, rows, grouping, valid, lease);
         }
     }
+
+    /** Serves {@link #addOnlyRows}. The capacity must not change afterwards. */
+    default void takeArraysFrom(ArrayLease lease) {}
 
     void writeState(int group, StateWriter output);
 

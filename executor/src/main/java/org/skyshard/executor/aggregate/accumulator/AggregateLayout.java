@@ -3,6 +3,7 @@ package org.skyshard.executor.aggregate.accumulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.skyshard.common.DataType;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
@@ -11,14 +12,17 @@ import org.skyshard.plan.PlanTypes;
 
 /** What the operators derive from an Aggregate node. Immutable. */
 public final class AggregateLayout {
-    /** The cost of a counting sort and of reducing its runs, in scatter passes. */
-    private static final int SORT_PASS_COUNT = 4;
+
+    private static final Set<DataType> NARROW_TYPES =
+            Set.of(DataType.BOOLEAN, DataType.SMALLINT, DataType.INTEGER, DataType.REAL);
 
     private final Aggregate aggregate;
     private final List<DataType> keyTypes;
     private final List<StateDefinition> states = new ArrayList<>();
     private final int[] stateIndexes;
     private final int scatterPassCount;
+    private final int argumentCount;
+    private final int argumentBytes;
 
     public AggregateLayout(PlanNode node) {
         aggregate = node.getAggregate();
@@ -34,6 +38,13 @@ public final class AggregateLayout {
         }
         scatterPassCount = states.stream()
                 .mapToInt(StateDefinition::estimateScatterPassCount)
+                .sum();
+        List<DataType> argumentTypes = states.stream()
+                .flatMap(state -> state.getArgumentTypes().stream())
+                .toList();
+        argumentCount = argumentTypes.size();
+        argumentBytes = argumentTypes.stream()
+                .mapToInt(type -> NARROW_TYPES.contains(type) ? Integer.BYTES : Long.BYTES)
                 .sum();
     }
 
@@ -64,9 +75,14 @@ public final class AggregateLayout {
         return states;
     }
 
-    /** Returns true if sorting a batch by group costs less than updating the states row by row. */
-    public boolean prefersRuns() {
-        return scatterPassCount >= SORT_PASS_COUNT;
+    /** Returns the scalar passes that rows in runs save: those that update states, less those that gather arguments. */
+    public int getPassesSavedByRuns() {
+        return scatterPassCount - argumentCount;
+    }
+
+    /** Returns the size of one row's arguments, over all states. */
+    public int getArgumentBytes() {
+        return argumentBytes;
     }
 
     /** Returns the column of a partial result that carries a serialized state. */

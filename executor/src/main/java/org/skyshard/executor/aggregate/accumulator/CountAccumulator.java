@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -23,6 +22,8 @@ public final class CountAccumulator implements Accumulator {
     private long[] counts = EMPTY;
 
     private int capacity;
+    private ArrayLease stateLease = ArrayLease.UNPOOLED;
+    private boolean hasReceivedIds;
     /** If present, these counts are part of the state too: see {@link Grouping#shareCounts}. */
     private @Nullable CountAccumulator sharedCounts;
 
@@ -32,6 +33,11 @@ public final class CountAccumulator implements Accumulator {
         if (counts.length > 0) {
             counts = Arrays.copyOf(counts, groupCapacity);
         }
+    }
+
+    @Override
+    public void takeArraysFrom(ArrayLease lease) {
+        stateLease = lease;
     }
 
     @Override
@@ -52,18 +58,22 @@ public final class CountAccumulator implements Accumulator {
             addRuns(grouping, valid);
             return;
         }
-        if (grouping.getSharedCounts() == null) {
-            addAllPositions(grouping);
-        } else {
+        boolean hasFewValid = 2 * Bitmaps.countBits(valid, grouping.getCount()) < grouping.getCount();
+        // The shared counts include every batch, so the first one decides whether they are part of this state.
+        if (!hasReceivedIds && !hasFewValid) {
             sharedCounts = grouping.getSharedCounts();
         }
-        subtractInvalidPositions(grouping.getGroupIds(), grouping.getCount(), valid);
+        hasReceivedIds = true;
+        if (sharedCounts == null && !hasFewValid) {
+            addAllPositions(grouping);
+        }
+        adjustCounts(grouping, valid, sharedCounts == null && hasFewValid ? 0 : -1);
     }
 
     void addAllPositions(Grouping grouping) {
         int[] groupIds = grouping.getGroupIds();
         long[] output = allocateCounts();
-        Prefetch.loadArray(output, grouping.getCount());
+        grouping.prefetchStates(output);
         for (int i = 0, count = grouping.getCount(); i < count; i++) {
             output[groupIds[i]]++;
         }
@@ -89,7 +99,7 @@ public final class CountAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        return new LongColumn(gatherCounts(groups, count, new long[count]), null);
+        return new LongColumn(gatherCounts(groups, count, stateLease.takeLongs(count)), null);
     }
 
     void incrementCount(int group) {
@@ -115,7 +125,7 @@ public final class CountAccumulator implements Accumulator {
 
     private long[] allocateCounts() {
         if (counts.length < capacity) {
-            counts = new long[capacity];
+            counts = stateLease.takeZeroLongs(capacity);
         }
         return counts;
     }
@@ -125,8 +135,7 @@ public final class CountAccumulator implements Accumulator {
         int[] ends = grouping.getRunEnds();
         int[] groups = grouping.getRunGroups();
         long[] output = allocateCounts();
-        BitRanks ranks = new BitRanks(valid, grouping.getCount());
-        if (ranks.countBefore(grouping.getCount()) == grouping.getCount()) {
+        if (Bitmaps.countBits(valid, grouping.getCount()) == grouping.getCount()) {
             for (int run = 0; run < grouping.getRunCount(); run++) {
                 output[groups[run]] += ends[run] - starts[run];
             }
@@ -142,19 +151,29 @@ public final class CountAccumulator implements Accumulator {
                 }
             }
         } else {
-            for (int run = 0, previousRank = 0; run < grouping.getRunCount(); run++) {
-                int rank = ranks.countBefore(ends[run]);
-                output[groups[run]] += rank - previousRank;
-                previousRank = rank;
+            try (ArrayLease lease = new ArrayLease()) {
+                BitRanks ranks = new BitRanks(valid, grouping.getCount(), lease);
+                for (int run = 0, previousRank = 0; run < grouping.getRunCount(); run++) {
+                    int rank = ranks.countBefore(ends[run]);
+                    output[groups[run]] += rank - previousRank;
+                    previousRank = rank;
+                }
             }
         }
     }
 
-    private void subtractInvalidPositions(int[] groupIds, int count, long[] valid) {
+    /** Adds the valid positions if {@code inversion} is 0, and subtracts the others if it is -1. */
+    private void adjustCounts(Grouping grouping, long[] valid, long inversion) {
+        int count = grouping.getCount();
+        if (Bitmaps.countBits(valid, count) == (inversion == 0 ? 0 : count)) {
+            return;
+        }
+        int[] groupIds = grouping.getGroupIds();
+        long[] output = allocateCounts();
         for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
-            long invalid = ~valid[word] & -1L >>> Math.max(0, (word + 1 << 6) - count);
-            for (; invalid != 0; invalid &= invalid - 1) {
-                allocateCounts()[groupIds[(word << 6) + Long.numberOfTrailingZeros(invalid)]]--;
+            long bits = (valid[word] ^ inversion) & -1L >>> Math.max(0, (word + 1 << 6) - count);
+            for (; bits != 0; bits &= bits - 1) {
+                output[groupIds[(word << 6) + Long.numberOfTrailingZeros(bits)]] += inversion | 1;
             }
         }
     }

@@ -51,16 +51,23 @@ final class ExtremumAccumulator implements Accumulator {
     public void addRows(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         ColumnVector column = arguments.getFirst();
-        if (grouping.hasRuns() && (column instanceof FloatColumn || column instanceof DoubleColumn)) {
+        if (grouping.hasRuns()
+                && !grouping.hasNarrowRuns()
+                && (column instanceof FloatColumn || column instanceof DoubleColumn)) {
             addRuns(column, rows, grouping, valid, lease);
             return;
         }
         long[] keys = OrderedKeys.gatherKeys(column, rows, valid, lease);
-        long[] maskedKeys = lease.takeLongs(rows.getCount());
         counts.addPositions(grouping, valid);
         for (int index = 0; index < maxima.length; index++) {
-            KeyKernels.maskKeys(keys, rows.getCount(), valid, inversions[index], Long.MIN_VALUE, maskedKeys);
-            grouping.addMaxima(maskedKeys, maxima[index]);
+            if (grouping.hasRuns()) {
+                long[] maskedKeys = lease.takeLongs(rows.getCount());
+                KeyKernels.maskKeys(keys, rows.getCount(), valid, inversions[index], Long.MIN_VALUE, maskedKeys);
+                addRunKeys(maskedKeys, grouping, maxima[index]);
+            } else {
+                grouping.prefetchStates(maxima[index]);
+                addKeys(keys, valid, inversions[index], grouping, maxima[index]);
+            }
         }
     }
 
@@ -109,6 +116,28 @@ final class ExtremumAccumulator implements Accumulator {
     @Override
     public long getRetainedBytes() {
         return counts.getRetainedBytes() + 8L * maxima.length * maxima[0].length;
+    }
+
+    private static void addKeys(long[] keys, long[] valid, long inversion, Grouping grouping, long[] maxima) {
+        int[] groups = grouping.getGroupIds();
+        for (int i = 0, count = grouping.getCount(); i < count; i++) {
+            if ((keys[i] ^ inversion) > maxima[groups[i]] && (valid[i >>> 6] >>> i & 1) != 0) {
+                maxima[groups[i]] = keys[i] ^ inversion;
+            }
+        }
+    }
+
+    private static void addRunKeys(long[] keys, Grouping grouping, long[] maxima) {
+        int[] starts = grouping.getRunStarts();
+        int[] ends = grouping.getRunEnds();
+        int[] groups = grouping.getRunGroups();
+        boolean isNarrow = grouping.hasNarrowRuns();
+        for (int run = 0; run < grouping.getRunCount(); run++) {
+            long maximum = isNarrow
+                    ? KeyKernels.findMaximumOfFew(keys, starts[run], ends[run])
+                    : KeyKernels.findMaximum(keys, starts[run], ends[run]);
+            maxima[groups[run]] = Math.max(maxima[groups[run]], maximum);
+        }
     }
 
     private void addRuns(ColumnVector column, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.input.Indexes;
-import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Assigns the positions of {@code InputRows} to groups: either one group ID for each position, or one for each run of
@@ -45,8 +45,8 @@ public final class Grouping {
         return createFromRuns(count, new int[1], new int[] {count}, new int[1], 1);
     }
 
-    public static Grouping createFromSegments(Segments segments, int[] groups) {
-        int[] ends = Arrays.copyOfRange(segments.offsets(), 1, segments.count() + 1);
+    public static Grouping createFromSegments(Segments segments, int[] groups, ArrayLease lease) {
+        int[] ends = lease.copyInts(segments.offsets(), 1, segments.count());
         return createFromRuns(segments.getPositionCount(), segments.offsets(), ends, groups, segments.count());
     }
 
@@ -67,7 +67,17 @@ public final class Grouping {
         return mayOverlap || (long) SHORT_RUN_LENGTH * runCount > count;
     }
 
-    int getCount() {
+    /** Returns true if the first runs, which may overlap, have so few positions each that scalar loops are faster. */
+    boolean hasNarrowRuns() {
+        int sampleCount = Math.min(runCount, Long.SIZE);
+        long positionCount = 0;
+        for (int run = 0; run < sampleCount; run++) {
+            positionCount += runEnds[run] - runStarts[run];
+        }
+        return hasShortRuns() && positionCount <= 2L * SHORT_RUN_LENGTH * sampleCount;
+    }
+
+    public int getCount() {
         return count;
     }
 
@@ -131,21 +141,10 @@ public final class Grouping {
         }
     }
 
-    /** Raises each group's maximum to the greatest of its keys. */
-    void addMaxima(long[] keys, long[] maxima) {
-        if (hasRuns()) {
-            for (int run = 0; run < runCount; run++) {
-                long maximum = KeyKernels.findMaximum(keys, runStarts[run], runEnds[run]);
-                maxima[runGroups[run]] = Math.max(maxima[runGroups[run]], maximum);
-            }
-            return;
-        }
-        int[] ids = getGroupIds();
-        Prefetch.loadArray(maxima, count);
-        for (int i = 0; i < count; i++) {
-            if (keys[i] > maxima[ids[i]]) {
-                maxima[ids[i]] = keys[i];
-            }
+    /** Loads an array that is indexed by group into the cache, if the positions will access it at random. */
+    void prefetchStates(long[] states) {
+        if (Prefetch.areScattered(getGroupIds(), count)) {
+            Prefetch.loadArray(states, count);
         }
     }
 

@@ -125,7 +125,7 @@ final class HistogramAccumulator implements Accumulator {
 
     private void addRuns(long[] keys, Grouping grouping, long[] valid) {
         KeyKernels.compressKeys(keys, grouping.getCount(), valid);
-        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        BitRanks ranks = new BitRanks(valid, grouping.getCount(), ArrayLease.UNPOOLED);
         for (int run = 0, start = 0; run < grouping.getRunCount(); run++) {
             int end = ranks.countBefore(grouping.getRunEnds()[run]);
             histogramBytes += histograms.get(grouping.getRunGroups()[run]).addKeys(keys, start, end);

@@ -3,13 +3,18 @@ package org.skyshard.executor.aggregate.accumulator;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.input.Addends;
+import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.state.ExactSums;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.AggregateCall;
 
 /**
@@ -30,6 +35,7 @@ final class MomentAccumulator implements Accumulator {
     private byte[] infinities = new byte[0];
 
     private int combinedFlags;
+    private ArrayLease resultLease = ArrayLease.UNPOOLED;
 
     /** Bit i of {@code neededProducts} stands for the i-th product. The others stay zero. */
     MomentAccumulator(int argumentCount, int neededProducts) {
@@ -53,7 +59,11 @@ final class MomentAccumulator implements Accumulator {
     @Override
     public void addRows(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
-        SumAdder adder = new SumAdder(grouping, lease);
+        if (argumentCount == 1 && arguments.getFirst() instanceof BooleanColumn indicators) {
+            addIndicators(indicators, rows, grouping, valid, lease);
+            return;
+        }
+        SumAdder adder = SumAdder.create(grouping, lease);
         List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
         for (int argument = 0; argument < argumentCount; argument++) {
 
@@ -78,12 +88,12 @@ final class MomentAccumulator implements Accumulator {
     }
 
     @Override
-    public void addOnlyRows(
-            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease stateLease) {
+    public void takeArraysFrom(ArrayLease lease) {
+        resultLease = lease;
+        counts.takeArraysFrom(lease);
         for (ExactSums sum : sums) {
-            sum.takeLimbsFrom(stateLease);
+            sum.takeLimbsFrom(lease);
         }
-        Accumulator.super.addOnlyRows(arguments, rows, grouping, valid, stateLease);
     }
 
     @Override
@@ -118,7 +128,13 @@ final class MomentAccumulator implements Accumulator {
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         try (ArrayLease lease = new ArrayLease()) {
-            return new MomentResults(this, groups, count, lease).computeColumn(call);
+            ColumnVector results = new MomentResults(this, groups, count, lease).computeColumn(call);
+            if (!(results instanceof DoubleColumn(double[] values))) {
+                return results;
+            }
+            double[] copy = resultLease.takeDoubles(count);
+            System.arraycopy(values, 0, copy, 0, count);
+            return new DoubleColumn(copy);
         }
     }
 
@@ -167,6 +183,28 @@ final class MomentAccumulator implements Accumulator {
             first.forEach(addends -> addends.excludeValues(rows.getCount(), valid));
         }
         return List.of(first, second);
+    }
+
+    /** Adds values that are 0 or 1, and so equal their squares. */
+    private void addIndicators(
+            BooleanColumn indicators, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        rows.excludeNulls(indicators, valid);
+        counts.addPositions(grouping, valid);
+        Selection ones = new RowSelection(lease).setBitmap(valid, rows.getCount());
+        ones = new RowSelection(lease).setIntersection(ones, rows.gatherBits(indicators.values()), rows.getCount());
+        for (int index = 0; index < sums.length && ones.getCount() > 0; index++) {
+            if (grouping.hasRuns()) {
+                BitRanks ranks = new BitRanks(ones.getBitmap(), rows.getCount(), lease);
+                int[] oneCounts = new int[grouping.getRunCount()];
+                for (int run = 0; run < oneCounts.length; run++) {
+                    oneCounts[run] = ranks.countBefore(grouping.getRunEnds()[run])
+                            - ranks.countBefore(grouping.getRunStarts()[run]);
+                }
+                sums[index].addCounts(grouping.getRunGroups(), oneCounts);
+            } else {
+                sums[index].addOnes(grouping.getGroupIds(), ones.getBitmap(), rows.getCount());
+            }
+        }
     }
 
     private void flagInfinities(int argument, Addends addends, Grouping grouping) {

@@ -41,6 +41,7 @@ final class MomentResults {
         rowCounts = moments.getCounts().gatherCounts(groups, count, lease.takeLongs(count));
     }
 
+    /** A DOUBLE column has an array of the lease. */
     ColumnVector computeColumn(AggregateCall call) {
         if (call.getFunction() == AggregateFunction.SUM && call.getResultType() != ValueType.DOUBLE) {
             return computeIntegerSums(PlanTypes.toDataType(call.getResultType()));
@@ -121,7 +122,7 @@ final class MomentResults {
     private double[] divideByScatterOfX(WideNumbers dividends) {
         Quotients rounded = excludeInfinities(dividends.roundValues(), Y, X);
         Quotients divisors = computeScatter(X, X).roundValues();
-        double[] results = new double[count];
+        double[] results = lease.takeDoubles(count);
         for (int i = 0; i < count; i++) {
             results[i] = rounded.getRatio(i, divisors);
         }
@@ -136,7 +137,7 @@ final class MomentResults {
                 excludeInfinities(crossScatter.multiplyBy(crossScatter).roundValues(), Y, X);
         Quotients divisors = scatterOfX.multiplyBy(computeScatter(Y, Y)).roundValues();
         Quotients signs = (squared ? scatterOfX : crossScatter).roundValues();
-        double[] results = new double[count];
+        double[] results = lease.takeDoubles(count);
         for (int i = 0; i < count; i++) {
             if (!squared) {
                 results[i] = dividends.getRatioSquareRoot(i, divisors) * signs.getSign(i) + 0.0;

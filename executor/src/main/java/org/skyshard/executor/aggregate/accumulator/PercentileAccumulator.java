@@ -4,26 +4,40 @@ import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
+import org.skyshard.executor.aggregate.input.SegmentSorter;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.aggregate.state.GroupedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.SortKey;
 
 /** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
 final class PercentileAccumulator implements ValueRetainingAccumulator {
     /** One selector serves as many groups as fit the cache. */
     private static final int SELECTOR_KEY_COUNT = 4096;
+
+    /** Up to this mean size, sorting many groups at once is faster than a selection in each. */
+    private static final int MAXIMUM_SORTED_GROUP_SIZE = 20;
+
+    private static final int MAXIMUM_SORTED_KEY_COUNT = 1 << 16;
 
     private final DataType type;
     private GroupedKeys values = new GroupedKeys();
@@ -116,6 +130,11 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
         int[] offsets = values.getGroupOffsets(capacity);
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
         results.reserve(count);
+        if (2L * count > capacity
+                && offsets[capacity] <= Math.min(MAXIMUM_SORTED_KEY_COUNT, (long) MAXIMUM_SORTED_GROUP_SIZE * count)) {
+            appendBySorting(call, groups, count, new Segments(offsets, capacity), results);
+            return results.build();
+        }
         for (int i = 0; i < count; ) {
             int firstKey = offsets[groups[i]];
             int end = i + 1;
@@ -152,6 +171,40 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
         }
     }
 
+    private void appendBySorting(
+            AggregateCall call, int[] groups, int count, Segments segments, ColumnBuilder results) {
+        long[] keys = values.getKeys();
+        int keyCount = segments.getPositionCount();
+        try (ArrayLease lease = new ArrayLease()) {
+            RowBatch batch = new SubsetRowBatch(
+                    new PlainRowBatch(new Batch(keyCount, List.of(new LongColumn(keys, null)))),
+                    new RowSelection(lease).setAll(keyCount));
+            int[] order = SegmentSorter.sortSegments(
+                            batch,
+                            List.of(SortKey.getDefaultInstance()),
+                            batch.getSelection().getRows(),
+                            segments,
+                            lease)
+                    .rows();
+            for (int i = 0; i < count; i++) {
+                int start = segments.offsets()[groups[i]];
+                int size = segments.offsets()[groups[i] + 1] - start;
+                if (size == 0) {
+                    results.appendNull();
+                    continue;
+                }
+                PercentileRanks ranks = PercentileRanks.computeRanks(call, size);
+                appendPercentile(
+                        call,
+                        type,
+                        ranks,
+                        keys[order[start + (int) ranks.lower()]],
+                        keys[order[start + (int) ranks.upper()]],
+                        results);
+            }
+        }
+    }
+
     private void selectPercentile(AggregateCall call, KeySelector selector, int start, int end, ColumnBuilder results) {
         if (start == end) {
             results.appendNull();
@@ -164,7 +217,7 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
 
     private void commitRuns(Grouping grouping, long[] valid) {
         int offset = values.getKeyCount();
-        BitRanks ranks = new BitRanks(valid, grouping.getCount());
+        BitRanks ranks = new BitRanks(valid, grouping.getCount(), ArrayLease.UNPOOLED);
         for (int run = 0; run < grouping.getRunCount(); run++) {
             values.commitKeys(grouping.getRunGroups()[run], offset + ranks.countBefore(grouping.getRunEnds()[run]));
         }

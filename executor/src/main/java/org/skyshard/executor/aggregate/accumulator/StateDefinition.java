@@ -143,7 +143,11 @@ public final class StateDefinition {
     }
 
     public List<ColumnVector> getArguments(RowBatch batch) {
-        return RowCopier.viewColumns(batch, signature.argumentColumns());
+        List<Integer> columns = signature.argumentColumns();
+        long[] indicator = signature.kind() == Kind.MOMENTS && columns.size() == 1 && !signature.distinct()
+                ? batch.findIndicator(columns.getFirst())
+                : null;
+        return indicator == null ? RowCopier.viewColumns(batch, columns) : List.of(new BooleanColumn(indicator, null));
     }
 
     /** Returns the positions that pass the calls' FILTER. */
@@ -161,15 +165,13 @@ public final class StateDefinition {
         return accumulator;
     }
 
-    /** Returns the result of one of the calls for each segment of {@code rows}. */
-    public ColumnVector aggregateSegments(AggregateCall call, RowBatch batch, int[] rows, Segments segments) {
+    /** Returns the result of one of the calls for each segment of {@code rows}, valid until the lease is closed. */
+    public ColumnVector aggregateSegments(
+            AggregateCall call, RowBatch batch, InputRows rows, Segments segments, ArrayLease lease) {
         int[] groups = Indexes.getIdentity(segments.count());
-        InputRows inputRows = InputRows.createFromList(rows, segments.getPositionCount());
-        try (ArrayLease lease = new ArrayLease()) {
-            return accumulateRows(
-                            batch, inputRows, Grouping.createFromSegments(segments, groups), segments.count(), lease)
-                    .computeResults(call, groups, segments.count());
-        }
+        return accumulateRows(
+                        batch, rows, Grouping.createFromSegments(segments, groups, lease), segments.count(), lease)
+                .computeResults(call, groups, segments.count());
     }
 
     /** Returns a bit for each of the products (0, 0), (0, 1) and (1, 1) of the arguments that some call needs. */

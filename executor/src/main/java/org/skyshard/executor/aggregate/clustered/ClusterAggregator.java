@@ -39,8 +39,8 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
     @Override
     public RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         ClusterGroups groups = divider.hasSubkey()
-                ? ClusterGroups.createFromDivision(divider.divideClusters(batch, clusters, lease))
-                : ClusterGroups.createFromClusters(batch, clusters);
+                ? ClusterGroups.createFromDivision(divider.divideClusters(batch, clusters, lease), lease)
+                : ClusterGroups.createFromClusters(batch, clusters, lease);
         return new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups, lease);
     }
 

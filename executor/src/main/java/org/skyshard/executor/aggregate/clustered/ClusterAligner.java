@@ -10,6 +10,7 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
@@ -53,7 +54,9 @@ public final class ClusterAligner implements AutoCloseable {
         Selection selection = batch.getSelection();
         RowBatch.Runs runs = keyColumns.size() == 1 ? batch.getRuns(keyColumns.getFirst()) : null;
         if (runs != null) {
-            consumer.accept(batch, Clusters.createFromRuns(runs, selection, batch.getRowCount()));
+            try (ArrayLease lease = new ArrayLease()) {
+                consumer.accept(batch, Clusters.createFromRuns(runs, selection, batch.getRowCount(), lease));
+            }
             return;
         }
         if (buffer.getRowCount() >= Batch.TARGET_ROW_COUNT && !continuesCluster(batch)) {

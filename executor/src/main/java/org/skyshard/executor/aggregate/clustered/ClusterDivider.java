@@ -5,17 +5,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
-import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.spill.RowCopier;
 
 /** Divides clusters into groups by further key columns, whose combination is the subkey. For one thread. */
 public final class ClusterDivider {
     private static final int MAXIMUM_RETAINED_SUBKEY_COUNT = 1 << 12;
+
+    /** The scalar steps for each row of a division by subkey IDs. */
+    private static final int GENERAL_STEP_COUNT = 8;
 
     private final List<Integer> subkeyColumns = new ArrayList<>();
     private final List<DataType> subkeyTypes = new ArrayList<>();
@@ -52,48 +56,57 @@ public final class ClusterDivider {
         if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
             subkeys = new CachedGroupTable(subkeyTypes);
         }
-        CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns);
+        CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns, GENERAL_STEP_COUNT, lease);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
-            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows);
+            return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows, lease);
         }
         int[] rows = batch.getSelection().getRows();
         int[] ids = lease.takeInts(count);
         subkeys.insertSelection(
                 RowCopier.viewColumns(batch, subkeyColumns), batch.getSelection(), batch.getRowCount(), ids);
-        int[] groupOffsets = assignGroups(clusters.segments(), ids);
+        int[] groupOffsets = subkeys.getGroupCount() <= Long.SIZE
+                ? assignFewGroups(clusters.segments(), ids)
+                : assignGroups(clusters.segments(), ids);
         int groupCount = groupOffsets[clusters.getCount()];
         return new Division(
                 groupedRows,
-                Segments.sortByIds(rows, ids, count, groupCount, groupedRows),
+                Segments.sortByIds(rows, ids, count, groupCount, groupedRows, lease),
                 Indexes.getIdentity(groupCount),
                 new RowBatch.Runs(groupOffsets, clusters.getCount()));
     }
 
     /** Orders the rows by code, and finds each group's extent by counting bits. */
-    private Division divideByCodes(CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows) {
-        int[] codeOffsets = codes.concatenateRows(groupedRows).offsets();
+    private Division divideByCodes(
+            CodeBitmaps codes, Clusters clusters, int batchRowCount, int[] groupedRows, ArrayLease lease) {
+        InputRows.listRows(codes.selections(), batchRowCount, groupedRows);
+        int[] codeOffsets = codes.computeSegments().offsets();
         int clusterCount = clusters.getCount();
-        int[] offsets = new int[codes.bitmaps().size() * clusterCount + 1];
-        int[] segmentGroups = new int[offsets.length];
-        int[] groupOffsets = new int[clusterCount + 1];
+        int[] offsets = lease.takeInts(codes.selections().size() * clusterCount + 1);
+        int[] segmentGroups = lease.takeInts(codes.selections().size() * clusterCount);
+        int[] groupOffsets = lease.takeZeroInts(clusterCount + 1);
+        int[] clusterOffsets = lease.takeInts(clusterCount + 1);
+        offsets[0] = 0;
+        clusterOffsets[0] = 0;
+        System.arraycopy(clusters.endRows(), 0, clusterOffsets, 1, clusterCount);
         int segmentCount = 0;
-        for (int code = 0; code < codes.bitmaps().size(); code++) {
-            BitRanks ranks = new BitRanks(codes.bitmaps().get(code), batchRowCount);
-            int previousEnd = codeOffsets[code];
-            for (int cluster = 0; cluster < clusterCount; cluster++) {
-                int end = codeOffsets[code] + ranks.countBefore(clusters.endRows()[cluster]);
-                int increment = previousEnd - end >>> 31;
-                offsets[segmentCount + 1] = end;
-                segmentGroups[segmentCount] = cluster;
-                groupOffsets[cluster + 1] += increment;
-                segmentCount += increment;
-                previousEnd = end;
+        for (int code = 0; code < codes.selections().size(); code++) {
+            try (ArrayLease temporary = new ArrayLease()) {
+                SelectedRuns runs = SelectedRuns.findRuns(
+                        new RowBatch.Runs(clusterOffsets, clusterCount),
+                        codes.selections().get(code).getBitmap(),
+                        temporary);
+                System.arraycopy(runs.sourceIndexes(), 0, segmentGroups, segmentCount, runs.count());
+                runs.copyEnds(codeOffsets[code], offsets, segmentCount + 1);
+                segmentCount += runs.count();
             }
+        }
+        for (int segment = 0; segment < segmentCount; segment++) {
+            groupOffsets[segmentGroups[segment] + 1]++;
         }
         for (int cluster = 0; cluster < clusterCount; cluster++) {
             groupOffsets[cluster + 1] += groupOffsets[cluster];
         }
-        int[] nextGroups = groupOffsets.clone();
+        int[] nextGroups = lease.copyInts(groupOffsets, 0, clusterCount);
         for (int segment = 0; segment < segmentCount; segment++) {
             segmentGroups[segment] = nextGroups[segmentGroups[segment]]++;
         }
@@ -122,6 +135,25 @@ public final class ClusterDivider {
                 groupCount -= newMask;
             }
             groupOffsets[cluster + 1] = groupCount;
+        }
+        return groupOffsets;
+    }
+
+    /** As {@link #assignGroups}, with each cluster's set of subkey IDs in one word. */
+    private static int[] assignFewGroups(Segments clusters, int[] ids) {
+        int[] groupOffsets = new int[clusters.count() + 1];
+        for (int cluster = 0, firstGroup = 0; cluster < clusters.count(); cluster++) {
+            int start = clusters.offsets()[cluster];
+            int end = clusters.offsets()[cluster + 1];
+            long presentIds = 0;
+            for (int i = start; i < end; i++) {
+                presentIds |= 1L << ids[i];
+            }
+            for (int i = start; i < end; i++) {
+                ids[i] = firstGroup - 1 + Long.bitCount(presentIds << ~ids[i]);
+            }
+            firstGroup += Long.bitCount(presentIds);
+            groupOffsets[cluster + 1] = firstGroup;
         }
         return groupOffsets;
     }

@@ -1,10 +1,10 @@
 package org.skyshard.executor.aggregate.clustered;
 
-import java.util.Arrays;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 
@@ -17,28 +17,28 @@ import org.skyshard.executor.operator.Selection;
  */
 record ClusterGroups(
         InputRows rows, Grouping grouping, int[] starts, int[] ends, int count, RowBatch.Runs clusterGroups) {
-    static ClusterGroups createFromClusters(RowBatch batch, Clusters clusters) {
+    static ClusterGroups createFromClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         int count = clusters.getCount();
         InputRows rows = InputRows.createForRuns(batch);
         int[] offsets = clusters.segments().offsets();
         int[] starts = rows.isDense() ? clusters.firstRows() : offsets;
-        int[] ends = rows.isDense() ? clusters.endRows() : Arrays.copyOfRange(offsets, 1, count + 1);
+        int[] ends = rows.isDense() ? clusters.endRows() : lease.copyInts(offsets, 1, count);
         int[] sequence = Indexes.getIdentity(count + 1);
         Grouping grouping = Grouping.createFromRuns(rows.getCount(), starts, ends, sequence, count);
         return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count));
     }
 
-    static ClusterGroups createFromDivision(ClusterDivider.Division division) {
+    static ClusterGroups createFromDivision(ClusterDivider.Division division, ArrayLease lease) {
         Segments segments = division.segments();
-        int[] starts = new int[segments.count()];
-        int[] ends = new int[segments.count()];
+        int[] starts = lease.takeInts(segments.count());
+        int[] ends = lease.takeInts(segments.count());
         for (int segment = 0; segment < segments.count(); segment++) {
             starts[division.segmentGroups()[segment]] = segments.offsets()[segment];
             ends[division.segmentGroups()[segment]] = segments.offsets()[segment + 1];
         }
         return new ClusterGroups(
                 InputRows.createFromList(division.rows(), segments.getPositionCount()),
-                Grouping.createFromSegments(segments, division.segmentGroups()),
+                Grouping.createFromSegments(segments, division.segmentGroups(), lease),
                 starts,
                 ends,
                 segments.count(),

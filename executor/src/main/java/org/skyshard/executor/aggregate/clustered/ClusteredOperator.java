@@ -98,6 +98,11 @@ public final class ClusteredOperator extends ForwardingOperator {
     }
 
     @Override
+    public boolean prefersLargeBatches() {
+        return true;
+    }
+
+    @Override
     public boolean prefersCompactBatches() {
         return prefersCompactBatches;
     }

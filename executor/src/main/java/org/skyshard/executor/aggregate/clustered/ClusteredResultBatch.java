@@ -6,12 +6,12 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.aggregate.accumulator.ResultBatch;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
@@ -42,7 +42,7 @@ final class ClusteredResultBatch extends ResultBatch {
             RowBatch input,
             ClusterGroups groups,
             ArrayLease lease) {
-        super(groups.count(), layout.getOutputColumnCount());
+        super(groups.count(), layout.getOutputColumnCount(), lease);
         this.layout = layout;
         this.clusteredColumn = clusteredColumn;
         this.deduplicators = deduplicators;
@@ -92,28 +92,26 @@ final class ClusteredResultBatch extends ResultBatch {
     /** Reads only the rows of some groups, so that even the argument's expression is not evaluated for the others. */
     private ColumnVector aggregateSubset(
             StateDefinition definition, AggregateCall call, Selection subset, int positionCount) {
-        int[] rows = new int[positionCount];
+        int[] rows = lease.takeInts(positionCount);
         Segments segments = groups.listRows(subset, input.getSelection().getBitmap(), rows);
-        long[] bitmap = Bitmaps.allocate(input.getRowCount());
-        for (int i = 0; i < segments.getPositionCount(); i++) {
-            Bitmaps.set(bitmap, rows[i]);
-        }
-        RowBatch batch = new SubsetRowBatch(input, new RowSelection().setBitmap(bitmap, input.getRowCount()));
-        return definition.aggregateSegments(call, batch, rows, segments);
+        RowBatch batch = new SubsetRowBatch(input, selectInputRows(rows, segments.getPositionCount()));
+        return definition.aggregateSegments(
+                call, batch, InputRows.createFromList(rows, segments.getPositionCount()), segments, lease);
     }
 
     private ColumnVector gatherKeys(int column, Selection rows) {
         int count = rows.getCount();
-        int[] positions = Indexes.gatherElements(groups.starts(), rows.getRows(), count);
+        int[] positions = Indexes.gatherElements(groups.starts(), rows.getRows(), count, lease.takeInts(count));
         int[] sampleRows = groups.rows().isDense()
                 ? positions
-                : Indexes.gatherElements(groups.rows().getRows(), positions, count);
-        long[] bitmap = Bitmaps.allocate(input.getRowCount());
-        for (int i = 0; i < count; i++) {
-            Bitmaps.set(bitmap, sampleRows[i]);
-        }
-        ColumnVector keys = Vectors.gather(
-                input.getColumn(column, new RowSelection().setBitmap(bitmap, input.getRowCount())), sampleRows, count);
+                : Indexes.gatherElements(groups.rows().getRows(), positions, count, positions);
+        // A shared column is usually complete already, and selecting many rows costs more than evaluating the others.
+        boolean readsAllRows =
+                input.isFullyDefined(column) || count > MAXIMUM_SUBSET_FRACTION / 2 * input.getRowCount();
+        ColumnVector keys = lease.gatherColumn(
+                readsAllRows ? input.getColumn(column) : input.getColumn(column, selectInputRows(sampleRows, count)),
+                sampleRows,
+                count);
         // Adding zero turns -0.0 into 0.0.
         for (int i = 0; keys instanceof DoubleColumn(double[] values) && i < count; i++) {
             values[i] += 0.0;
@@ -122,5 +120,13 @@ final class ClusteredResultBatch extends ResultBatch {
             values[i] += 0.0f;
         }
         return keys;
+    }
+
+    private Selection selectInputRows(int[] rows, int count) {
+        long[] bitmap = lease.takeZeroLongs(Bitmaps.getWordCount(input.getRowCount()));
+        for (int i = 0; i < count; i++) {
+            Bitmaps.set(bitmap, rows[i]);
+        }
+        return new RowSelection(lease).setBitmap(bitmap, input.getRowCount());
     }
 }

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -23,33 +25,23 @@ public record Clusters(Segments segments, int[] firstRows, int[] endRows) {
     }
 
     /** Returns the runs that have a selected row. */
-    public static Clusters createFromRuns(RowBatch.Runs runs, Selection selection, int batchRowCount) {
+    public static Clusters createFromRuns(
+            RowBatch.Runs runs, Selection selection, int batchRowCount, ArrayLease lease) {
         int[] runOffsets = runs.offsets();
         if (selection.getCount() == batchRowCount) {
             return new Clusters(
-                    new Segments(runOffsets, runs.count()),
-                    runOffsets,
-                    Arrays.copyOfRange(runOffsets, 1, runs.count() + 1));
+                    new Segments(runOffsets, runs.count()), runOffsets, lease.copyInts(runOffsets, 1, runs.count()));
         }
         long[] selected = selection.getBitmap();
-        BitRanks ranks = new BitRanks(selected, batchRowCount);
-        int[] offsets = new int[runs.count() + 1];
-        int[] firstRows = new int[runs.count()];
-        int[] endRows = new int[runs.count()];
-        int count = 0;
-        int previousEnd = 0;
-        for (int run = 0; run < runs.count(); run++) {
-            int end = ranks.countBefore(runOffsets[run + 1]);
-            offsets[count + 1] = end;
-            firstRows[count] = runOffsets[run];
-            endRows[count] = runOffsets[run + 1];
-            count += previousEnd - end >>> 31;
-            previousEnd = end;
+        SelectedRuns clusters = SelectedRuns.findRuns(runs, selected, lease);
+        int[] firstRows = lease.takeInts(clusters.count());
+        int[] endRows = lease.takeInts(clusters.count());
+        for (int cluster = 0; cluster < clusters.count(); cluster++) {
+            int run = clusters.sourceIndexes()[cluster];
+            firstRows[cluster] = BitRanks.findNextBit(selected, runOffsets[run]);
+            endRows[cluster] = runOffsets[run + 1];
         }
-        for (int cluster = 0; cluster < count; cluster++) {
-            firstRows[cluster] = BitRanks.findNextBit(selected, firstRows[cluster]);
-        }
-        return new Clusters(new Segments(offsets, count), firstRows, endRows);
+        return new Clusters(new Segments(clusters.offsets(), clusters.count()), firstRows, endRows);
     }
 
     public int getCount() {

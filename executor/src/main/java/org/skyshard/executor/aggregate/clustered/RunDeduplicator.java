@@ -1,17 +1,19 @@
 package org.skyshard.executor.aggregate.clustered;
 
-import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.input.BitRanks;
-import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.CodeKernels;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
-import org.skyshard.executor.operator.RowIndexKernels;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.Selection;
 
 /**
  * Implements DISTINCT for groups that are complete runs of one batch. It keeps IDs of the values from batch to batch,
@@ -20,12 +22,14 @@ import org.skyshard.executor.operator.RowIndexKernels;
 final class RunDeduplicator {
     private static final int MAXIMUM_RETAINED_BYTES = 2 << 20;
 
+    private static final int FIRST = 1;
+
     private final List<DataType> argumentTypes;
     private CachedGroupTable values;
     /** For each value, the sequence number of the last group that had it. */
-    private long[] lastGroups = new long[0];
+    private int[] lastGroups = new int[0];
 
-    private long groupSequence;
+    private int groupSequence;
 
     RunDeduplicator(List<DataType> argumentTypes) {
         this.argumentTypes = argumentTypes;
@@ -35,35 +39,59 @@ final class RunDeduplicator {
     /** Clears the positions in {@code valid} whose arguments occur at an earlier valid position of their group. */
     void excludeDuplicates(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
-        int[] positions = lease.takeInts(rows.getCount());
-        int count = RowIndexKernels.convertBitmap(valid, rows.getCount(), positions, 0);
+        Selection positions = new RowSelection(lease).setBitmap(valid, rows.getCount());
+        int count = positions.getCount();
+        if (count == 0) {
+            return;
+        }
         int[] ids = lease.takeInts(count);
-        identifyValues(arguments, rows, positions, count, ids);
-        BitRanks ranks = new BitRanks(valid, rows.getCount());
-        int[] groups = grouping.getRunGroups();
-        int firstCount = 0;
-        for (int run = 0, index = 0; run < grouping.getRunCount(); run++) {
-            long sequence = run > 0 && groups[run] == groups[run - 1] ? groupSequence : ++groupSequence;
-            for (int end = ranks.countBefore(grouping.getRunEnds()[run]); index < end; index++) {
-                positions[firstCount] = positions[index];
-                firstCount += (int) (lastGroups[ids[index]] - sequence >>> 63);
-                lastGroups[ids[index]] = sequence;
-            }
+        if (rows.isDense()) {
+            values.insertSelection(arguments, positions, rows.getCount(), ids);
+        } else {
+            int[] validRows = lease.takeInts(count);
+            CompressKernels.compressValues(rows.getRows(), positions, rows.getCount(), validRows, 0);
+            values.insertRows(arguments, validRows, count, ids);
         }
-        Arrays.fill(valid, 0, Bitmaps.getWordCount(rows.getCount()), 0);
-        for (int index = 0; index < firstCount; index++) {
-            Bitmaps.set(valid, positions[index]);
-        }
-    }
-
-    private void identifyValues(List<ColumnVector> arguments, InputRows rows, int[] positions, int count, int[] ids) {
+        markFirstValues(grouping, new BitRanks(valid, rows.getCount(), lease), ids);
+        long[] firstValues = CodeKernels.findCode(ids, count, FIRST);
+        Bitmaps.depositBits(firstValues, valid, rows.getCount(), valid);
         if (values.getRetainedBytes() > MAXIMUM_RETAINED_BYTES) {
             values = new CachedGroupTable(argumentTypes);
         }
-        int[] validRows = rows.isDense() ? positions : Indexes.gatherElements(rows.getRows(), positions, count);
-        values.insertRows(arguments, validRows, count, ids);
-        if (lastGroups.length < values.getGroupCount()) {
-            lastGroups = new long[2 * values.getGroupCount()];
+    }
+
+    /** Replaces the first occurrence of each ID in a group by {@link #FIRST}, and the others by 0. */
+    private void markFirstValues(Grouping grouping, BitRanks ranks, int[] ids) {
+        if (lastGroups.length < values.getGroupCount() || groupSequence > Integer.MAX_VALUE - grouping.getRunCount()) {
+            lastGroups = new int[2 * values.getGroupCount()];
+            groupSequence = 0;
+        }
+        Prefetch.loadArray(lastGroups, grouping.getCount());
+        for (int run = 0, start = 0; run < grouping.getRunCount(); run++) {
+            int end = ranks.countBefore(grouping.getRunEnds()[run]);
+            if (values.getGroupCount() <= Long.SIZE) {
+                markFewValues(ids, start, end);
+            } else {
+                markValues(ids, start, end, lastGroups, ++groupSequence);
+            }
+            start = end;
+        }
+    }
+
+    private static void markFewValues(int[] ids, int start, int end) {
+        long absentIds = -1;
+        for (int i = start; i < end; i++) {
+            int id = ids[i];
+            ids[i] = (int) (absentIds >>> id) & FIRST;
+            absentIds &= ~(1L << id);
+        }
+    }
+
+    private static void markValues(int[] ids, int start, int end, int[] lastGroups, int sequence) {
+        for (int i = start; i < end; i++) {
+            int id = ids[i];
+            ids[i] = lastGroups[id] - sequence >>> 31;
+            lastGroups[id] = sequence;
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate.input;
 
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.executor.operator.ArrayLease;
 
 /** Counts the set bits before an index of a bitmap in constant time. */
 public final class BitRanks {
@@ -8,10 +9,11 @@ public final class BitRanks {
     /** For each word, the number of set bits up to its end. */
     private final int[] wordEndRanks;
 
-    public BitRanks(long[] bits, int bitCount) {
+    public BitRanks(long[] bits, int bitCount, ArrayLease lease) {
         this.bits = bits;
-        wordEndRanks = new int[Bitmaps.getWordCount(bitCount)];
-        for (int word = 0, rank = 0; word < wordEndRanks.length; word++) {
+        int wordCount = Bitmaps.getWordCount(bitCount);
+        wordEndRanks = lease.takeInts(wordCount);
+        for (int word = 0, rank = 0; word < wordCount; word++) {
             rank += Long.bitCount(bits[word]);
             wordEndRanks[word] = rank;
         }

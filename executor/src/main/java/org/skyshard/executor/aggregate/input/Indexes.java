@@ -13,6 +13,11 @@ public final class Indexes {
         return RowSelection.getIdentity(count);
     }
 
+    /** Returns true for the shared array of {@link #getIdentity}. */
+    public static boolean isIdentity(int[] indexes) {
+        return indexes == getIdentity(0);
+    }
+
     /** Writes {@code values[indexes[i]]} for each i below {@code count}, where the indexes are ascending and distinct. */
     public static void gatherAscending(long[] values, int[] indexes, int count, long[] output) {
         if (count > 0 && indexes[count - 1] - indexes[0] == count - 1) {
@@ -27,8 +32,10 @@ public final class Indexes {
     /** Returns {@code first, first + 1, ...}, with {@code count} elements. */
     public static int[] createSequence(int first, int count) {
         int[] indexes = new int[count];
+        // Unlike a loop that adds its own index, this one is vectorized.
+        int[] identity = getIdentity(count);
         for (int i = 0; i < count; i++) {
-            indexes[i] = first + i;
+            indexes[i] = first + identity[i];
         }
         return indexes;
     }
@@ -45,20 +52,15 @@ public final class Indexes {
 
     /** Returns {@code values[indexes[i]]} for each i below {@code count}. */
     public static int[] gatherElements(int[] values, int[] indexes, int count) {
-        int[] gathered = new int[count];
+        return gatherElements(values, indexes, count, new int[count]);
+    }
+
+    /** As the other overload, into the start of {@code gathered}. */
+    public static int[] gatherElements(int[] values, int[] indexes, int count, int[] gathered) {
         for (int i = 0; i < count; i++) {
             gathered[i] = values[indexes[i]];
         }
         return gathered;
-    }
-
-    /** Returns how often each ID below {@code idCount} occurs among the first {@code count}. */
-    static int[] countOccurrences(int[] ids, int count, int idCount) {
-        int[] occurrences = new int[idCount];
-        for (int i = 0; i < count; i++) {
-            occurrences[ids[i]]++;
-        }
-        return occurrences;
     }
 
     /** Returns the first index in [start, end) whose element exceeds {@code limit}, or {@code end}. */

@@ -1,7 +1,7 @@
 package org.skyshard.executor.aggregate.input;
 
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
@@ -16,6 +16,7 @@ import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowIndexKernels;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -28,36 +29,68 @@ public final class InputRows {
 
     private static final int UNKNOWN_ROW_COUNT = -1;
 
-    private final @Nullable Selection selection;
     private final int count;
     private final int batchRowCount;
     private final boolean dense;
     private int @Nullable [] rows;
 
-    private InputRows(@Nullable Selection selection, int @Nullable [] rows, int count, int batchRowCount) {
-        this.selection = selection;
+    /** If not empty, the rows are those of one of these disjoint selections after another. */
+    private final List<Selection> parts;
+
+    private InputRows(List<Selection> parts, int @Nullable [] rows, int count, int batchRowCount) {
+        this.parts = parts;
         this.rows = rows;
         this.count = count;
         this.batchRowCount = batchRowCount;
-        dense = count == batchRowCount;
+        dense = count == batchRowCount && parts.size() == 1;
     }
 
     /** Returns the selected rows, in ascending order. */
     public static InputRows createFromSelection(Selection selection, int batchRowCount) {
-        return new InputRows(selection, null, selection.getCount(), batchRowCount);
+        return new InputRows(List.of(selection), null, selection.getCount(), batchRowCount);
     }
 
     /** Returns the selected rows or, if most are selected, all rows with the others invalid. */
     public static InputRows createForRuns(RowBatch batch) {
         Selection selection = batch.getSelection();
         return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
-                ? new InputRows(selection, null, batch.getRowCount(), batch.getRowCount())
+                ? new InputRows(List.of(selection), null, batch.getRowCount(), batch.getRowCount())
                 : createFromSelection(selection, batch.getRowCount());
     }
 
     /** Returns the first {@code count} elements of {@code rows}, which are in any order. */
     public static InputRows createFromList(int[] rows, int count) {
-        return new InputRows(null, rows, count, UNKNOWN_ROW_COUNT);
+        return new InputRows(List.of(), rows, count, UNKNOWN_ROW_COUNT);
+    }
+
+    /**
+     * Returns the rows of one of the disjoint selections after another.
+     *
+     * @param rows their list, or null to compute it on demand. Without a list, each column takes one pass for each part.
+     */
+    public static InputRows createFromParts(List<Selection> parts, int @Nullable [] rows, int batchRowCount) {
+        int count = 0;
+        for (Selection part : parts) {
+            count += part.getCount();
+        }
+        return new InputRows(parts, rows, count, batchRowCount);
+    }
+
+    /** Writes the rows of one selection after another to the output, which needs padding, and returns it. */
+    public static int[] listRows(List<Selection> parts, int batchRowCount, int[] output) {
+        int end = 0;
+        for (Selection part : parts) {
+            end = RowIndexKernels.convertBitmap(part.getBitmap(), batchRowCount, output, end);
+        }
+        return output;
+    }
+
+    /** As {@link #createFromList}, but faster to read if {@code rows} is the list of the batch's selection. */
+    public static InputRows createFromBatchRows(RowBatch batch, int[] rows, int count) {
+        Selection selection = batch.getSelection();
+        return selection.isListedBy(rows) && count == selection.getCount()
+                ? createFromSelection(selection, batch.getRowCount())
+                : createFromList(rows, count);
     }
 
     /** Returns true if each position is its row. */
@@ -75,9 +108,13 @@ public final class InputRows {
 
     public int[] getRows() {
         if (rows == null) {
-            rows = dense && count > Objects.requireNonNull(selection).getCount()
-                    ? Indexes.getIdentity(count)
-                    : Objects.requireNonNull(selection).getRows();
+            if (dense) {
+                rows = Indexes.getIdentity(count);
+            } else {
+                rows = parts.size() == 1
+                        ? parts.getFirst().getRows()
+                        : listRows(parts, batchRowCount, new int[count + ArrayLease.PADDING]);
+            }
         }
         return rows;
     }
@@ -85,35 +122,42 @@ public final class InputRows {
     /** Converts a bitmap of rows to a new bitmap of positions, of which only selected ones are set. */
     public long[] gatherBits(long[] rowBits) {
         long[] bits = new long[Bitmaps.getWordCount(count) + 1];
-        if (selection == null) {
+        if (parts.isEmpty()) {
             Bitmaps.orRows(rowBits, false, getRows(), 0, bits, 0, count);
             return bits;
         }
-        long[] selected = selection.getBitmap();
         if (dense) {
+            long[] selected = parts.getFirst().getBitmap();
             for (int word = 0; word < bits.length - 1; word++) {
                 bits[word] = rowBits[word] & selected[word];
             }
             return bits;
         }
         int position = 0;
-        for (int word = 0; position < count; word++) {
-            long packed = Long.compress(rowBits[word], selected[word]);
-            bits[position >>> 6] |= packed << position;
-            bits[(position >>> 6) + 1] |= packed >>> 1 >>> ~position;
-            position += Long.bitCount(selected[word]);
+        long pending = 0;
+        for (Selection part : parts) {
+            long[] selected = part.getBitmap();
+            for (int word = 0, wordCount = Bitmaps.getWordCount(batchRowCount); word < wordCount; word++) {
+                long packed = Long.compress(rowBits[word], selected[word]);
+                int end = position + Long.bitCount(selected[word]);
+                pending |= packed << position;
+                bits[position >>> 6] = pending;
+                pending = pending & (end >>> 6) - (position >>> 6) - 1 | packed >>> 1 >>> ~position;
+                position = end;
+            }
         }
+        bits[position >>> 6] = pending;
         return bits;
     }
 
     /** Returns a bitmap of the positions whose rows are selected, with a clear word to spare. */
     public long[] createValidBitmap(ArrayLease lease) {
-        if (!dense || selection == null || selection.getCount() == count) {
+        if (!dense || parts.getFirst().getCount() == count) {
             return createFullBitmap(count, lease);
         }
         int wordCount = Bitmaps.getWordCount(count);
         long[] bits = lease.takeLongs(wordCount);
-        System.arraycopy(selection.getBitmap(), 0, bits, 0, wordCount);
+        System.arraycopy(parts.getFirst().getBitmap(), 0, bits, 0, wordCount);
         bits[wordCount] = 0;
         return bits;
     }
@@ -140,9 +184,13 @@ public final class InputRows {
             case LongColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);
             case DecimalColumn(long[] _, long[] _, long[] nulls) -> excludeRows(nulls, valid);
             case BytesColumn(int[] codes, BytesDictionary _) -> {
-                int[] indexes = getRows();
-                for (int i = 0; i < count; i++) {
-                    valid[i >>> 6] &= ~((long) (codes[indexes[i]] >>> 31) << i);
+                if (parts.isEmpty()) {
+                    int[] indexes = getRows();
+                    for (int i = 0; i < count; i++) {
+                        valid[i >>> 6] &= ~((long) (codes[indexes[i]] >>> 31) << i);
+                    }
+                } else {
+                    excludeRows(CodeKernels.findCode(codes, batchRowCount, BytesColumn.NULL_CODE), valid);
                 }
             }
         }
@@ -165,8 +213,10 @@ public final class InputRows {
         }
         if (dense) {
             System.arraycopy(values, 0, buffer, 0, count);
-        } else if (selection != null) {
-            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else if (usesCompression()) {
+            for (int part = 0, end = 0; part < parts.size(); part++) {
+                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
+            }
         } else {
             int[] indexes = getRows();
             for (int i = 0; i < count; i++) {
@@ -183,8 +233,10 @@ public final class InputRows {
         }
         if (dense) {
             System.arraycopy(values, 0, buffer, 0, count);
-        } else if (selection != null) {
-            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else if (usesCompression()) {
+            for (int part = 0, end = 0; part < parts.size(); part++) {
+                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
+            }
         } else {
             int[] indexes = getRows();
             for (int i = 0; i < count; i++) {
@@ -201,8 +253,10 @@ public final class InputRows {
         }
         if (dense) {
             System.arraycopy(values, 0, buffer, 0, count);
-        } else if (selection != null) {
-            CompressKernels.compressValues(values, selection, batchRowCount, buffer);
+        } else if (usesCompression()) {
+            for (int part = 0, end = 0; part < parts.size(); part++) {
+                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
+            }
         } else {
             int[] indexes = getRows();
             for (int i = 0; i < count; i++) {
@@ -227,6 +281,10 @@ public final class InputRows {
         excludeNulls(column, valid);
     }
 
+    private boolean usesCompression() {
+        return parts.size() == 1 || rows == null;
+    }
+
     private void gatherIntegers(int[] values, long[] output) {
         try (ArrayLease lease = new ArrayLease()) {
             int[] source = gatherValues(values, lease.takeInts(count));
@@ -241,8 +299,8 @@ public final class InputRows {
             System.arraycopy(values, 0, output, 0, count);
             return;
         }
-        if (selection != null) {
-            CompressKernels.compressValues(values, selection, batchRowCount, output);
+        if (parts.size() == 1) {
+            CompressKernels.compressValues(values, parts.getFirst(), batchRowCount, output, 0);
             return;
         }
         int[] indexes = getRows();

@@ -46,11 +46,7 @@ public final class KeyKernels {
     /** Returns the greatest key in [start, end), or Long.MIN_VALUE if the range is empty. */
     public static long findMaximum(long[] keys, int start, int end) {
         if (!ValueKernels.HAS_LONG_MAXIMUM) {
-            long greatest = Long.MIN_VALUE;
-            for (int i = start; i < end; i++) {
-                greatest = Math.max(greatest, keys[i]);
-            }
-            return greatest;
+            return findMaximumOfFew(keys, start, end);
         }
         LongVector laneIndexes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
         LongVector identity = LongVector.broadcast(LONGS, Long.MIN_VALUE);
@@ -59,6 +55,17 @@ public final class KeyKernels {
             maximum = maximum.max(identity.blend(LongVector.fromArray(LONGS, keys, i), laneIndexes.lt(end - i)));
         }
         return maximum.reduceLanes(VectorOperators.MAX);
+    }
+
+    /** The scalar form of {@link #findMaximum}. */
+    public static long findMaximumOfFew(long[] keys, int start, int end) {
+        long greatest = Long.MIN_VALUE;
+        for (int i = start; i < end; i++) {
+            // Math.max of longs compiles to a branch. This is the sign of the difference, corrected for overflow.
+            long difference = greatest - keys[i];
+            greatest -= difference & (difference ^ (greatest ^ keys[i]) & (difference ^ greatest)) >> 63;
+        }
+        return greatest;
     }
 
     /** Returns 64 bits, of which bit i is set if key {@code start + i} differs from the one before it. */
@@ -78,7 +85,7 @@ public final class KeyKernels {
     public static int compressKeys(long[] keys, int count, long[] valid) {
         Selection positions = new RowSelection().setBitmap(valid, count);
         if (positions.getCount() < count) {
-            CompressKernels.compressValues(keys, positions, count, keys);
+            CompressKernels.compressValues(keys, positions, count, keys, 0);
         }
         return positions.getCount();
     }

@@ -19,7 +19,7 @@ import jdk.incubator.vector.VectorMask;
  * is several times faster than {@link VectorMask#fromLong}.
  */
 public final class LaneMasks {
-    private static final boolean HAS_MASK_REGISTERS = INTS.vectorBitSize() >= 512;
+    static final boolean HAS_MASK_REGISTERS = INTS.vectorBitSize() >= 512;
 
     /** For each combination of bits, a vector with -1 in the lanes whose bit is clear, and 0 in the others. */
     private static final int[] NARROW_TABLE = createTable(NARROW_LANES).toArray();

@@ -108,9 +108,9 @@ public final class PrefixKernels {
             IntVector thirdRanks = firstRanks;
             for (int other = start; other < end; other++) {
                 IntVector prefix = IntVector.broadcast(INTS, prefixes[other]);
-                firstRanks = firstRanks.add(prefix.sub(first).lanewise(VectorOperators.LSHR, SIGN_BIT));
-                secondRanks = secondRanks.add(prefix.sub(second).lanewise(VectorOperators.LSHR, SIGN_BIT));
-                thirdRanks = thirdRanks.add(prefix.sub(third).lanewise(VectorOperators.LSHR, SIGN_BIT));
+                firstRanks = countIfLess(firstRanks, prefix, first);
+                secondRanks = countIfLess(secondRanks, prefix, second);
+                thirdRanks = countIfLess(thirdRanks, prefix, third);
             }
             firstRanks.intoArray(ranks, i - start);
             secondRanks.intoArray(ranks, i - start + NARROW_LANES);
@@ -123,8 +123,8 @@ public final class PrefixKernels {
             IntVector secondRanks = firstRanks;
             for (int other = start; other < end; other++) {
                 IntVector prefix = IntVector.broadcast(INTS, prefixes[other]);
-                firstRanks = firstRanks.add(prefix.sub(first).lanewise(VectorOperators.LSHR, SIGN_BIT));
-                secondRanks = secondRanks.add(prefix.sub(second).lanewise(VectorOperators.LSHR, SIGN_BIT));
+                firstRanks = countIfLess(firstRanks, prefix, first);
+                secondRanks = countIfLess(secondRanks, prefix, second);
             }
             firstRanks.intoArray(ranks, i - start);
             secondRanks.intoArray(ranks, i - start + NARROW_LANES);
@@ -191,5 +191,11 @@ public final class PrefixKernels {
 
     private static VectorMask<Integer> maskFirstLanes(int laneCount) {
         return IntVector.fromArray(INTS, LANE_INDEXES, 0).lt(laneCount);
+    }
+
+    private static IntVector countIfLess(IntVector counts, IntVector left, IntVector right) {
+        return LaneMasks.HAS_MASK_REGISTERS
+                ? counts.add(1, left.lt(right))
+                : counts.add(left.sub(right).lanewise(VectorOperators.LSHR, SIGN_BIT));
     }
 }

@@ -24,10 +24,15 @@ public final class SegmentSorter {
     /** Up to this length, a range of equal prefixes is sorted by insertion. */
     private static final int INSERTION_SORT_LENGTH = 6;
 
+    private static final int TESTED_SEGMENT_COUNT = 4;
+
     private SegmentSorter() {}
 
+    /** @param mayHaveTies false if no two rows of a segment have equal keys */
+    public record SortedRows(int[] rows, boolean mayHaveTies) {}
+
     /** Returns the rows in the order of the keys within each segment. Ties keep their order. */
-    public static int[] sortSegments(
+    public static SortedRows sortSegments(
             RowBatch batch, List<SortKey> keys, int[] rows, Segments segments, ArrayLease lease) {
         int count = segments.getPositionCount();
         int[] sorted = lease.takeInts(count);
@@ -39,13 +44,12 @@ public final class SegmentSorter {
             for (int segment = 0; segment < segments.count(); segment++) {
                 ranges.addElements(ranges.size(), segments.offsets(), segment, 2);
             }
-            sortRanges(batch, keys, sorted, ranges);
-            return sorted;
+            return new SortedRows(sorted, sortRanges(batch, keys, sorted, ranges));
         }
 
         int[] prefixes = lease.takeInts(count);
-        boolean tiesAreFinal =
-                computePrefixes(column, key, InputRows.createFromList(rows, count), prefixes) && keys.size() == 1;
+        boolean tiesAreFinal = computePrefixes(column, key, InputRows.createFromBatchRows(batch, rows, count), prefixes)
+                && keys.size() == 1;
         int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
         Segments ranked = segments;
         if (count < segments.count() * (PrefixKernels.PASS_LENGTH / 2L)) {
@@ -54,12 +58,16 @@ public final class SegmentSorter {
             prefixes = taggedPrefixes;
         }
         IntArrayList unfinished = new IntArrayList();
-        for (int segment = 0; segment < ranked.count(); segment++) {
+        boolean hasFinalTies = false;
+        for (int segment = 0, unsortedCount = 0; segment < ranked.count(); segment++) {
             int start = ranked.offsets()[segment];
             int end = ranked.offsets()[segment + 1];
-            if (PrefixKernels.isIncreasing(prefixes, start, end)) {
+            // Testing a short segment pays only if the input tends to be in order.
+            if ((unsortedCount < TESTED_SEGMENT_COUNT + segment / 2 || end - start > RANKED_LENGTH)
+                    && PrefixKernels.isIncreasing(prefixes, start, end)) {
                 continue;
             }
+            unsortedCount++;
             if (end - start > RANKED_LENGTH) {
                 unfinished.add(start);
                 unfinished.add(end);
@@ -67,11 +75,11 @@ public final class SegmentSorter {
             }
             PrefixKernels.rankPrefixes(prefixes, start, end, ranks);
             if (!moveDistinctRows(rows, start, end, ranks, sorted)) {
+                hasFinalTies = tiesAreFinal;
                 moveTiedRows(rows, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
             }
         }
-        sortRanges(batch, keys, sorted, unfinished);
-        return sorted;
+        return new SortedRows(sorted, sortRanges(batch, keys, sorted, unfinished) || hasFinalTies);
     }
 
     /**
@@ -152,16 +160,24 @@ public final class SegmentSorter {
         }
     }
 
-    private static void sortByInsertion(
+    /** Returns true if two rows tie. */
+    private static boolean sortByInsertion(
             List<SortKey> keys, List<ColumnVector> columns, int[] rows, int start, int end) {
+        boolean hasTies = false;
         for (int index = start + 1; index < end; index++) {
             int row = rows[index];
             int target = index;
-            for (; target > start && compareRows(keys, columns, rows[target - 1], row) > 0; target--) {
+            for (; target > start; target--) {
+                int order = compareRows(keys, columns, rows[target - 1], row);
+                if (order <= 0) {
+                    hasTies |= order == 0;
+                    break;
+                }
                 rows[target] = rows[target - 1];
             }
             rows[target] = row;
         }
+        return hasTies;
     }
 
     private static int compareRows(List<SortKey> keys, List<ColumnVector> columns, int leftRow, int rightRow) {
@@ -172,18 +188,20 @@ public final class SegmentSorter {
         return order;
     }
 
-    /** Sorts the ranges, given as pairs of a start and an end: the long ones in one call of the general sort. */
-    private static void sortRanges(RowBatch batch, List<SortKey> keys, int[] rows, IntArrayList ranges) {
+    /** Sorts the ranges, given as pairs of a start and an end: the long ones in one call of the general sort.
+     * Returns false if no two rows of a range tie. */
+    private static boolean sortRanges(RowBatch batch, List<SortKey> keys, int[] rows, IntArrayList ranges) {
         if (ranges.isEmpty()) {
-            return;
+            return false;
         }
+        boolean hasTies = false;
         List<ColumnVector> keyColumns =
                 keys.stream().map(key -> batch.getColumn(key.getColumn())).toList();
         IntArrayList positions = new IntArrayList();
         IntArrayList rangeIndexes = new IntArrayList();
         for (int range = 0; range < ranges.size(); range += 2) {
             if (ranges.getInt(range + 1) - ranges.getInt(range) <= INSERTION_SORT_LENGTH) {
-                sortByInsertion(keys, keyColumns, rows, ranges.getInt(range), ranges.getInt(range + 1));
+                hasTies |= sortByInsertion(keys, keyColumns, rows, ranges.getInt(range), ranges.getInt(range + 1));
                 continue;
             }
             for (int position = ranges.getInt(range); position < ranges.getInt(range + 1); position++) {
@@ -193,7 +211,7 @@ public final class SegmentSorter {
         }
         int count = positions.size();
         if (count == 0) {
-            return;
+            return hasTies;
         }
         int[] unsorted = Indexes.gatherElements(rows, positions.elements(), count);
         List<ColumnVector> columns = new ArrayList<>(List.of(new IntColumn(rangeIndexes.elements(), null)));
@@ -206,5 +224,6 @@ public final class SegmentSorter {
         for (int i = 0; i < count; i++) {
             rows[positions.getInt(i)] = unsorted[order[i]];
         }
+        return true;
     }
 }

@@ -1,6 +1,5 @@
 package org.skyshard.executor.aggregate.input;
 
-import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
@@ -11,6 +10,7 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.RunKernels;
 
 /** Consecutive ranges of positions that start at 0: segment i is {@code [offsets[i], offsets[i + 1])}. */
 public record Segments(int[] offsets, int count) {
@@ -20,9 +20,13 @@ public record Segments(int[] offsets, int count) {
     }
 
     /** Writes the rows in the order of their IDs, keeping the order of equal ones, and returns each ID's segment. */
-    public static Segments sortByIds(int[] rows, int[] ids, int count, int idCount, int[] output) {
-        int[] cursors = Indexes.countOccurrences(ids, count, idCount);
-        int[] offsets = new int[idCount + 1];
+    public static Segments sortByIds(int[] rows, int[] ids, int count, int idCount, int[] output, ArrayLease lease) {
+        int[] cursors = lease.takeZeroInts(idCount);
+        for (int i = 0; i < count; i++) {
+            cursors[ids[i]]++;
+        }
+        int[] offsets = lease.takeInts(idCount + 1);
+        offsets[0] = 0;
         for (int id = 0, start = 0; id < idCount; id++) {
             int end = start + cursors[id];
             cursors[id] = start;
@@ -56,7 +60,7 @@ public record Segments(int[] offsets, int count) {
         for (ColumnVector key : keys) {
             markChanges(key, rows, starts);
         }
-        int[] splitOffsets = new int[new BitRanks(starts, positionCount + 1).countBefore(positionCount + 1)];
+        int[] splitOffsets = new int[Bitmaps.countBits(starts, positionCount + 1)];
         int index = 0;
         for (int word = 0; word < starts.length; word++) {
             for (long bits = starts[word]; bits != 0; bits &= bits - 1) {
@@ -68,21 +72,18 @@ public record Segments(int[] offsets, int count) {
 
     /** Returns the segment of each position. */
     public int[] computeSegmentIndexes() {
-        return computeSegmentIndexes(new int[getPositionCount()]);
+        return computeSegmentIndexes(new int[getPositionCount() + ArrayLease.PADDING]);
     }
 
-    /** Writes the segment of each position to the start of {@code indexes}, which it returns. */
+    /** Writes the segment of each position to the start of {@code indexes}, which needs padding and is returned. */
     public int[] computeSegmentIndexes(int[] indexes) {
-        int positionCount = getPositionCount();
-        Arrays.fill(indexes, 0, positionCount, 0);
-        for (int segment = 1; segment < count; segment++) {
-            indexes[offsets[segment]] = 1;
-        }
-        for (int i = 0, segment = 0; i < positionCount; i++) {
-            segment += indexes[i];
-            indexes[i] = segment;
-        }
-        return indexes;
+        return expandValues(Indexes.getIdentity(count), 0, indexes);
+    }
+
+    /** Writes {@code values[first + i]} at the positions of each segment i. The output needs padding, and is returned. */
+    public int[] expandValues(int[] values, int first, int[] output) {
+        int[] indexes = first == 0 ? Indexes.getIdentity(count) : Indexes.createSequence(first, count);
+        return RunKernels.expandValues(values, indexes, offsets, count, output);
     }
 
     private static void markChanges(ColumnVector key, InputRows rows, long[] starts) {

@@ -11,6 +11,7 @@ import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.AggregateCall;
@@ -73,7 +74,8 @@ public final class BlockAggregates {
 
     static void addRows(StateDefinition definition, Accumulator accumulator, Batch block, int group) {
         RowBatch batch = new PlainRowBatch(block);
-        Grouping grouping = Grouping.createFromSegments(Segments.createSingle(block.rowCount()), new int[] {group});
+        Grouping grouping = Grouping.createFromSegments(
+                Segments.createSingle(block.rowCount()), new int[] {group}, ArrayLease.UNPOOLED);
         definition.addRows(accumulator, batch, InputRows.createForRuns(batch), grouping);
     }
 }

@@ -39,8 +39,8 @@ public final class RangeAggregator {
     }
 
     /** Returns one result for each segment of {@code rows}. */
-    public ColumnVector aggregateSegments(RowBatch batch, int[] rows, Segments segments) {
-        return definition.aggregateSegments(call, batch, rows, segments);
+    public ColumnVector aggregateSegments(RowBatch batch, InputRows rows, Segments segments, ArrayLease lease) {
+        return definition.aggregateSegments(call, batch, rows, segments, lease);
     }
 
     /** Returns true if the call's states have a bounded size, so that frames can be composed of them. */
@@ -51,10 +51,16 @@ public final class RangeAggregator {
     /**
      * Returns one result for each position of {@code rows}, over the union of its disjoint ranges in the list.
      *
+     * @param lease may own the result's arrays
      * @param commonStates serialized states that belong to every frame of a combinable call
      */
     public ColumnVector aggregateRanges(
-            RowBatch batch, int[] rows, List<Ranges> frames, @Nullable Batch commonStates, ExecutionContext context) {
+            RowBatch batch,
+            int[] rows,
+            List<Ranges> frames,
+            @Nullable Batch commonStates,
+            ExecutionContext context,
+            ArrayLease lease) {
         int count = frames.getFirst().starts().length;
         if (!definition.isCombinable()) {
             boolean slides = SlidingValues.supportsCall(call)
@@ -67,19 +73,18 @@ public final class RangeAggregator {
                     : aggregateEachFrame(batch, rows, frames, context);
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
-        try (ArrayLease lease = new ArrayLease()) {
-            Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
-                    ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
-                    : accumulateByParts(batch, rows, frames);
-            for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
-                StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
-                for (int group = 0; group < count; group++) {
-                    reader.seekRow(state);
-                    accumulator.mergeState(group, reader);
-                }
+
+        Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
+                ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
+                : accumulateByParts(batch, rows, frames);
+        for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
+            StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
+            for (int group = 0; group < count; group++) {
+                reader.seekRow(state);
+                accumulator.mergeState(group, reader);
             }
-            return accumulator.computeResults(call, Indexes.getIdentity(count), count);
         }
+        return accumulator.computeResults(call, Indexes.getIdentity(count), count);
     }
 
     private Accumulator accumulateByParts(RowBatch batch, int[] rows, List<Ranges> frames) {
@@ -177,7 +182,14 @@ public final class RangeAggregator {
             if (offsets.size() > 1 && (frameRows.size() >= COPIED_ROW_LIMIT || i == count - 1)) {
                 context.checkCancelled();
                 Segments segments = new Segments(offsets.elements(), offsets.size() - 1);
-                results.appendRange(aggregateSegments(batch, frameRows.elements(), segments), 0, segments.count());
+                results.appendRange(
+                        aggregateSegments(
+                                batch,
+                                InputRows.createFromList(frameRows.elements(), frameRows.size()),
+                                segments,
+                                ArrayLease.UNPOOLED),
+                        0,
+                        segments.count());
                 frameRows.clear();
                 offsets.size(1);
             }

@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate.state;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -13,7 +14,7 @@ import org.skyshard.executor.operator.ArrayLease;
 public final class ExactSums {
     public static final int LIMB_BITS = 50;
     public static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
-    private static final long CARRY_THRESHOLD = 1L << 61;
+    static final long CARRY_THRESHOLD = 1L << 61;
 
     /** Centers one limb on the most common magnitudes, 2^-25 to 2^25. */
     private static final int VALUE_ORIGIN = -25;
@@ -101,6 +102,28 @@ public final class ExactSums {
 
     public WideNumbers gatherSums(int[] groups, int count, ArrayLease lease) {
         return WideNumbers.gatherLimbs(limbs, getLimbExponent(firstLimb), groups, count, lease);
+    }
+
+    /** Adds {@code counts[i]} to the sum of {@code groups[i]}. */
+    public void addCounts(int[] groups, int[] counts) {
+        int limbIndex = getLimbIndex(0);
+        long[] limb = getLimb(limbIndex);
+        int shift = -getLimbExponent(limbIndex);
+        for (int i = 0; i < counts.length; i++) {
+            addDigit(limb, limbIndex, groups[i], (long) counts[i] << shift);
+        }
+    }
+
+    /** Adds 1 to the sum of {@code groups[i]} for each set bit i, all of which are below {@code bitCount}. */
+    public void addOnes(int[] groups, long[] bitmap, int bitCount) {
+        int limbIndex = getLimbIndex(0);
+        long[] limb = getLimb(limbIndex);
+        long one = 1L << -getLimbExponent(limbIndex);
+        for (int word = 0; word < Bitmaps.getWordCount(bitCount); word++) {
+            for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+                addDigit(limb, limbIndex, groups[(word << 6) + Long.numberOfTrailingZeros(bits)], one);
+            }
+        }
     }
 
     /** The scalar path, for any magnitudes. */

@@ -17,6 +17,7 @@ public final class KeyHistogram {
     private static final int BOUNDED_PAGE_LIMIT = 512;
     private static final int BYTES_PER_DIRECTORY_ENTRY = 64;
     private static final int ABSENT = -1;
+    private static final byte[] NO_COUNTS = {};
 
     /** Consecutive pages have consecutive slots, and those of negative keys have as many slots of their own. */
     private static final int CACHE_SLOTS_PER_SIGN = BOUNDED_PAGE_LIMIT;
@@ -30,6 +31,9 @@ public final class KeyHistogram {
     private Long2IntOpenHashMap pages = createDirectory();
 
     private long[] counts = new long[0];
+    /** What {@link #addKeys} has not yet added to {@link #counts}, modulo 256. It takes an eighth of the cache. */
+    private byte[] recentCounts = NO_COUNTS;
+
     private int shift;
 
     /** A direct-mapped cache of {@link #pages}, for {@link #addKeys}: pairs of a page number and a start. Null until needed, and after a change of the shift. */
@@ -57,11 +61,17 @@ public final class KeyHistogram {
     /** Counts {@code keys[start, end)} in a bounded histogram, and returns the change of {@link #getRetainedBytes}. */
     public long addKeys(long[] keys, int start, int end) {
         long previousBytes = getRetainedBytes();
-        Prefetch.loadArray(counts, end - start);
+        Prefetch.loadArray(recentCounts, end - start);
+        if (pageCache != null) {
+            Prefetch.loadArray(pageCache, end - start);
+        }
         for (int i = start; i < end; i++) {
             if (pageCache == null) {
                 pageCache = new long[4 * CACHE_SLOTS_PER_SIGN];
                 Arrays.fill(pageCache, NO_PAGE);
+            }
+            if (recentCounts.length < counts.length) {
+                recentCounts = Arrays.copyOf(recentCounts, counts.length);
             }
             i = addCachedKeys(keys, i, end, pageCache);
             if (i < end) {
@@ -74,6 +84,7 @@ public final class KeyHistogram {
 
     /** Writes the shift, the page count, and each page's number and counts, in ascending order. */
     public void writeState(StateWriter output) {
+        flushRecentCounts();
         output.writeByte(shift);
         output.writeCount(pages.size());
         for (long page : sortPages()) {
@@ -102,6 +113,7 @@ public final class KeyHistogram {
 
     /** Returns the least key of the bucket that holds a rank, counted from 0. */
     public long findLowerKey(long rank) {
+        flushRecentCounts();
         long remaining = rank;
         for (long page : sortPages()) {
             for (int offset = 0, pageStart = pages.get(page); remaining >= 0 && offset < 1 << pageBits; offset++) {
@@ -121,13 +133,14 @@ public final class KeyHistogram {
 
     public long getRetainedBytes() {
         return 8L * counts.length
+                + recentCounts.length
                 + (long) BYTES_PER_DIRECTORY_ENTRY * pages.size()
                 + (pageCache == null ? 0 : 8L * pageCache.length);
     }
 
     /** Stops at the first key whose page is not cached, and returns its index. */
     private int addCachedKeys(long[] keys, int start, int end, long[] cache) {
-        long[] bucketCounts = counts;
+        byte[] bucketCounts = recentCounts;
         int bucketShift = shift;
         for (int i = start; i < end; i++) {
             long bucket = keys[i] >> bucketShift;
@@ -135,9 +148,19 @@ public final class KeyHistogram {
             if (cache[slot] != bucket >> BOUNDED_PAGE_BITS) {
                 return i;
             }
-            bucketCounts[(int) cache[slot + 1] + ((int) bucket & (1 << BOUNDED_PAGE_BITS) - 1)]++;
+            int index = (int) cache[slot + 1] + ((int) bucket & (1 << BOUNDED_PAGE_BITS) - 1);
+            if (++bucketCounts[index] == 0) {
+                counts[index] += 1 << Byte.SIZE;
+            }
         }
         return end;
+    }
+
+    private void flushRecentCounts() {
+        for (int index = 0; index < recentCounts.length; index++) {
+            counts[index] += recentCounts[index] & 0xFF;
+        }
+        Arrays.fill(recentCounts, (byte) 0);
     }
 
     private void cachePage(long page) {
@@ -171,6 +194,7 @@ public final class KeyHistogram {
     }
 
     private void increaseShift(int newShift) {
+        flushRecentCounts();
         Long2IntOpenHashMap previousPages = pages;
         long[] previousCounts = counts;
         int previousShift = shift;

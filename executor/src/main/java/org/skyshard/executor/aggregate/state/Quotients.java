@@ -1,8 +1,10 @@
 package org.skyshard.executor.aggregate.state;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.aggregate.input.ValueKernels;
+import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * A column of exact quotients, each rounded once to 53 bits. Where a double could overflow or underflow, a row also
@@ -18,8 +20,9 @@ public final class Quotients {
     private final int @Nullable [] exponents;
 
     /** All rows are zero. If {@code bounded}, any other must have a magnitude between 2^-500 and 2^500. */
-    Quotients(int count, boolean bounded) {
-        values = new double[count + ValueKernels.LANES];
+    Quotients(int count, boolean bounded, ArrayLease lease) {
+        values = lease.takeDoubles(count);
+        Arrays.fill(values, 0, count + ValueKernels.LANES, 0);
         mantissas = bounded ? values : new double[count];
         exponents = bounded ? null : new int[count];
     }
@@ -63,12 +66,18 @@ public final class Quotients {
         return Math.signum(mantissas[row]);
     }
 
+    /** Overwrites and returns the array of {@link #getValues}. */
     public double[] computeSquareRoots(int count) {
-        double[] roots = new double[count];
-        for (int row = 0; row < count; row++) {
-            roots[row] = exponents == null ? Math.sqrt(values[row]) : computeSquareRoot(mantissas[row], exponents[row]);
+        if (exponents == null) {
+            for (int row = 0; row < count; row++) {
+                values[row] = Math.sqrt(values[row]);
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                values[row] = computeSquareRoot(mantissas[row], exponents[row]);
+            }
         }
-        return roots;
+        return values;
     }
 
     /** Returns the ratio of two rows, or NaN if the divisor is zero. */

@@ -95,7 +95,7 @@ public final class WideNumbers {
     public Quotients divideBy(long[] firstDivisors, long @Nullable [] secondDivisors) {
         boolean bounded = exponent >= MINIMUM_BOUNDED_EXPONENT
                 && exponent + LIMB_BITS * digits.length <= MAXIMUM_BOUNDED_EXPONENT;
-        Quotients quotients = new Quotients(count, bounded);
+        Quotients quotients = new Quotients(count, bounded, lease);
         long[] unfinishedRows = InputRows.createFullBitmap(count, lease);
         if (bounded) {
             double[] high = quotients.getValues();

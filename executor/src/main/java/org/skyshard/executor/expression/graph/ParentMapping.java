@@ -12,7 +12,10 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.kernel.VectorBuffer;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch.Runs;
+import org.skyshard.executor.operator.RunKernels;
+import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
 /** Maps the rows of a child table's current batch to rows of its parent's current batch, for all queries. */
@@ -22,10 +25,6 @@ public final class ParentMapping {
     private int[] runOffsets = new int[1];
     private int[] runParents = new int[0];
 
-    private int[] childOffsets = runParents;
-    private int parentBatchStart;
-    private int firstParent;
-    private int parentCount;
     private int runCount;
     private int rowCount;
 
@@ -37,40 +36,34 @@ public final class ParentMapping {
         return parentGraph;
     }
 
-    /**
-     * Describes the batch that holds the children of the chunk's parent rows {@code [firstParent, endParent)}.
-     *
-     * @param parentBatchStart the chunk row at which the parent's current batch starts
-     */
-    public void setChildren(int[] childOffsets, int firstParent, int endParent, int parentBatchStart) {
-        this.firstParent = firstParent;
-        parentCount = endParent - firstParent;
-        if (runParents.length < parentCount) {
-            runParents = new int[2 * parentCount];
-            runOffsets = new int[2 * parentCount + 1];
-        }
-        this.childOffsets = childOffsets;
-        this.parentBatchStart = parentBatchStart;
+    /** Describes the batch that holds the children of rows {@code [firstParent, endParent)} of the parent's batch. */
+    public void setChildren(int[] childOffsets, int firstParent, int endParent) {
+        reserveRuns(endParent - firstParent);
         int firstRow = childOffsets[firstParent];
         int count = 0;
         for (int parent = firstParent; parent < endParent; parent++) {
-            runParents[count] = parent - parentBatchStart;
-            runOffsets[count + 1] = childOffsets[parent + 1] - firstRow;
-            count += childOffsets[parent + 1] > childOffsets[parent] ? 1 : 0;
+            if (childOffsets[parent + 1] > childOffsets[parent]) {
+                runParents[count++] = parent;
+                runOffsets[count] = childOffsets[parent + 1] - firstRow;
+            }
         }
         runCount = count;
         rowCount = childOffsets[endParent] - firstRow;
     }
 
-    /** Describes the batch that holds only the selected rows of another mapping's batch. It overwrites {@code runs}. */
-    public void setSelectedChildren(ParentMapping source, Selection rows, CompactRuns runs) {
-        if (!source.hasParents()) {
-            setOrphans(rows.getCount());
-            return;
+    /** Appends the selected rows of another mapping's batch to this one's. Orphans cannot be combined with other rows. */
+    public void appendSelectedChildren(ParentMapping source, Selection rows) {
+        reserveRuns(runCount + source.runCount);
+        try (ArrayLease lease = new ArrayLease()) {
+            SelectedRuns runs =
+                    SelectedRuns.findRuns(new Runs(source.runOffsets, source.runCount), rows.getBitmap(), lease);
+            for (int run = 0; run < runs.count(); run++) {
+                runParents[runCount + run] = source.runParents[runs.sourceIndexes()[run]];
+                runOffsets[runCount + run + 1] = rowCount + runs.offsets()[run + 1];
+            }
+            runCount += runs.count();
         }
-        int[] offsets =
-                runs.convertOffsets(source.childOffsets, source.firstParent, source.parentCount, rows.getBitmap());
-        setChildren(offsets, 0, source.parentCount, source.parentBatchStart - source.firstParent);
+        rowCount += rows.getCount();
     }
 
     /** Describes a batch of rows that have no parent. */
@@ -126,33 +119,14 @@ public final class ParentMapping {
         return nulls == null ? null : expandBits(nulls, Bitmaps.allocate(rowCount));
     }
 
+    private void reserveRuns(int count) {
+        if (runParents.length < count) {
+            runParents = Arrays.copyOf(runParents, 2 * count);
+            runOffsets = Arrays.copyOf(runOffsets, 2 * count + 1);
+        }
+    }
+
     private long[] expandBits(long[] parentBits, long[] childBits) {
-        int wordCount = Bitmaps.getWordCount(rowCount);
-        Arrays.fill(childBits, 0, wordCount, 0);
-        // Marks the rows at which the bit changes; a prefix XOR then fills the runs without a branch for each.
-        int firstBit = runParents[0];
-        int lastBit = runParents[runCount - 1];
-        long previousBit = 0;
-        for (int word = firstBit >>> 6; word <= lastBit >>> 6; word++) {
-            long bits = parentBits[word] & (word == firstBit >>> 6 ? -1L << firstBit : -1L);
-            long changes = (bits ^ (bits << 1 | previousBit)) & (word == lastBit >>> 6 ? -1L >>> ~lastBit : -1L);
-            previousBit = bits >>> 63;
-            for (; changes != 0; changes &= changes - 1) {
-                int row = childOffsets[parentBatchStart + (word << 6) + Long.numberOfTrailingZeros(changes)]
-                        - childOffsets[firstParent];
-                childBits[row >>> 6] ^= 1L << row;
-            }
-        }
-        long carry = 0;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = childBits[word];
-            for (int shift = 1; shift < Long.SIZE; shift <<= 1) {
-                bits ^= bits << shift;
-            }
-            bits ^= carry;
-            childBits[word] = bits;
-            carry = bits >> 63;
-        }
-        return childBits;
+        return RunKernels.expandBits(parentBits, runParents, runOffsets, runCount, childBits);
     }
 }

@@ -6,6 +6,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.DoubleColumn;
@@ -14,6 +15,7 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.kernel.BlendKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -90,7 +92,14 @@ final class VectorAssembler {
                 BlendKernels.blendRows(values, mask, rowCount, buffer.getLongs(rowCount));
                 moveNulls(sourceNulls, false, rows);
             }
-            case BooleanColumn _, DecimalColumn _, BytesColumn _ -> moveRows(source, rows.getRows(), rows);
+            case BytesColumn(int[] sourceCodes, BytesDictionary dictionary) -> {
+                try (ArrayLease lease = new ArrayLease()) {
+                    int[] shiftedCodes = lease.takeInts(rowCount);
+                    shiftCodes(sourceCodes, dictionaries.addDictionary(dictionary), rowCount, shiftedCodes);
+                    BlendKernels.blendRows(shiftedCodes, mask, rowCount, codes);
+                }
+            }
+            case BooleanColumn _, DecimalColumn _ -> moveRows(source, rows.getRows(), rows);
         }
     }
 
@@ -160,6 +169,12 @@ final class VectorAssembler {
         }
     }
 
+    private static void shiftCodes(int[] source, int firstCode, int count, int[] target) {
+        for (int row = 0; row < count; row++) {
+            target[row] = source[row] + firstCode | source[row] >> 31;
+        }
+    }
+
     private void moveNulls(long @Nullable [] source, boolean isCompact, Selection rows) {
         if (source != null) {
             if (nulls == null) {
@@ -171,24 +186,12 @@ final class VectorAssembler {
 
     private void moveBits(long[] source, boolean isCompact, long[] target, Selection rows) {
         long[] mask = rows.getBitmap();
-        int position = 0;
+        if (isCompact) {
+            Bitmaps.depositBits(source, mask, rowCount, target);
+            return;
+        }
         for (int word = 0; word < Bitmaps.getWordCount(rowCount); word++) {
-            if (mask[word] == 0) {
-                continue;
-            }
-            long bits;
-            if (!isCompact) {
-                bits = source[word] & mask[word];
-            } else {
-                int count = Long.bitCount(mask[word]);
-                long compact = source[position >>> 6] >>> position;
-                if ((position & 63) + count > Long.SIZE) {
-                    compact |= source[(position >>> 6) + 1] << -position;
-                }
-                bits = Long.expand(compact, mask[word]);
-                position += count;
-            }
-            target[word] = target[word] & ~mask[word] | bits;
+            target[word] = target[word] & ~mask[word] | source[word] & mask[word];
         }
     }
 

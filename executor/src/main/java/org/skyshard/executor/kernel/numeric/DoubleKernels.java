@@ -65,7 +65,7 @@ public final class DoubleKernels {
             case ASIN -> createCall(StrictMath::asin);
             case ACOS -> createCall(StrictMath::acos);
             case ATAN -> createCall(StrictMath::atan);
-            case ATAN2 -> createBinaryCall(CALL_NANOS, StrictMath::atan2);
+            case ATAN2 -> createBinary(2 * SCALAR_NANOS, Arctangent::computeAngles);
             case MOD -> createBinary(2 * SCALAR_NANOS, DoubleKernels::computeRemainders);
             case POWER -> new Operation(Power::computeVectors, DataType.DOUBLE, 4 * SCALAR_NANOS);
             case GREATEST ->

@@ -1,5 +1,8 @@
 package org.skyshard.storage.parquet.encoding;
 
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
 /** Parquet's DELTA_BINARY_PACKED encoding for 64-bit integers. Differences wrap around, as the format specifies. */
 public final class DeltaEncoding {
     private static final int MINIBLOCK_SIZE = 32;
@@ -7,6 +10,8 @@ public final class DeltaEncoding {
     private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
     /** Above this size the slower decoding costs more than the bytes saved. */
     private static final int MAX_BYTES_PER_VALUE = 5;
+
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
     private DeltaEncoding() {}
 
@@ -73,11 +78,25 @@ public final class DeltaEncoding {
                 int source = cursor.skip(bitWidth * MINIBLOCK_SIZE / 8);
                 long mask = (1L << bitWidth) - 1;
                 int end = Math.min(blockEnd, first + MINIBLOCK_SIZE);
+                if (bitWidth == 0 && end - first == MINIBLOCK_SIZE) {
+                    fillProgression(value, minimum, target, first * Long.BYTES);
+                    value += MINIBLOCK_SIZE * minimum;
+                    continue;
+                }
                 for (int index = first, bit = 0; index < end; index++, bit += bitWidth) {
                     value += minimum + (LittleEndian.getLong(page, source + (bit >>> 3)) >>> (bit & 7) & mask);
                     LittleEndian.putLong(target, index * Long.BYTES, value);
                 }
             }
+        }
+    }
+
+    /** Writes the miniblock that follows {@code value} with a constant difference. */
+    private static void fillProgression(long value, long difference, byte[] target, int offset) {
+        LongVector values =
+                LongVector.zero(LONGS).addIndex(1).add(1).mul(difference).add(value);
+        for (int index = 0; index < MINIBLOCK_SIZE; index += LONGS.length()) {
+            values.add(index * difference).reinterpretAsBytes().intoArray(target, offset + index * Long.BYTES);
         }
     }
 }

@@ -1,18 +1,18 @@
-package org.skyshard.executor.aggregate.clustered;
+package org.skyshard.executor.aggregate.input;
 
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.skyshard.common.vector.Bitmaps;
 
 /** Vector loops over small integer codes. */
-final class RowKernels {
+public final class CodeKernels {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final int LANES = INTS.length();
 
-    private RowKernels() {}
+    private CodeKernels() {}
 
     /** Returns the bitmap of the first {@code count} codes that equal {@code code}. */
-    static long[] findCode(int[] codes, int count, int code) {
+    public static long[] findCode(int[] codes, int count, int code) {
         long[] bitmap = Bitmaps.allocate(count);
         for (int word = 0; word < count >>> 6; word++) {
             long bits = 0;
