@@ -14,7 +14,7 @@ a few catalogs of billions of rows; 200,000 chunks on 300 workers. Only the chos
 | **The result of the job that created it** | All of those exist. One commit completes the job and adds the name, so there is no state between them to recover. | No index, and a scan decodes all columns. |
 
 One entry for each user lists the names and sizes, at about 60 bytes a table, so its compare-and-set also makes the quota exact. The list of parts goes to a file above 512 bytes.
-That is under 1 kB of metadata for each table, or 160 MB in all. A query pays one shared write barrier and one read, since it must see a drop made through another coordinator.
+With 12,000 tables the store held 810 bytes for each, so 160,000 take 130 MB. A query pays one shared write barrier and one read, since it must see a drop made through another coordinator.
 A small table is cached by its job's ID and then is an upload to the planner.
 
 The first version lost data. Deleting a job called the removal of its files without checking for a tombstone, and a synchronous `CREATE TABLE` deletes its job.
@@ -33,10 +33,22 @@ An upload's copies near chunk borders are removed by row number. That is wrong w
 copies from both runs. Each copy now lists the row's lower chunks, and a task drops it if it has one of them.
 
 A shared join table that spills makes the scan spill too. A worker therefore runs its chunks as successive tasks, each with routed rows of about 1/64 of its heap.
-On 300 workers of 64 GB that needs more than 300 GB of routed rows. It is what lets three 2.5 GB workers join 100 million rows.
+On 300 workers of 64 GB that needs more than 300 GB of routed rows. Three 2.5 GB workers joined 100 million routed rows that way.
 
 Routing by ID searches the index once for each distinct ID of a 64 MB block. For 100 million scattered IDs at Hollis, that is 330,000 reads on each worker, about two minutes
-at 3,000 a second, in the I/O class of lookups. Each unit keeps only two requests outstanding; the effect on lookups was not measured.
+at 3,000 a second, in the I/O class of lookups. With 16 or more tasks, each unit keeps one request outstanding; the effect on lookups was not measured.
+
+At first every smaller input was routed, which was a wrong guess. A search costs about 4 microseconds, and the exchange of a row under 0.1:
+
+| join by ID | routed | exchanged |
+| --- | --- | --- |
+| 4 million rows with 10 million objects | 7.1 and 9.7 s | 0.9, 1.1 and 3.3 s |
+| 100 million rows with 200 million detections | 32 and 44 s | 15 s |
+
+These runs were not alternated, and the slowest of each series was its first. A table is now routed by ID only to 32 times its rows, which at Hollis covers the whole default quota.
+Raising a lone unit's outstanding requests from 2 to 16 gave no clear gain (2.2 to 1.9 s for 500,000 IDs).
+
+The first rule also routed a cone of one catalog to another, which made an interactive cross-match a scan at production density. A cone now prunes both catalogs, also for a `LEFT JOIN`.
 
 ## Value-added tables
 | question | chosen | rejected |
@@ -53,3 +65,11 @@ A lost value-added file does not hold back the repair of its parent: the joint c
 [The manual](../docs/extra-tables.md#speed) has the times. The 100-million-row table also survived a metadata backup, the loss of the store and its restoration.
 `ExtraTablesTest` suspends five creations with a debugger (during the scan, before the parts, before their list, before the commit and after it), drops their sources and kills the owner.
 Only the last was visible before the crash, and all five were complete and equal after it.
+
+| fault, with 100 million rows | outcome |
+| --- | --- |
+| The owner is killed during the creation. | Invisible, then complete after 12 s in all. |
+| A worker is killed during it. | Invisible, then complete after 26 s. The worker kept 764 MB of unfinished parts beyond the drop, so a job now records the workers that left while it ran. |
+| During the routed join, the table is dropped, and then the owner and a worker are killed. | DuckDB's answer after 110 s, with one chunk rerun. The files were deleted afterwards. |
+
+Beside 94 creations a second, one client's ID lookups had a median of 8 ms and a p99 of 33 ms. They had 23 and 45 ms before, on cold processes, and 5 and 14 ms after.

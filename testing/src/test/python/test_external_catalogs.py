@@ -28,6 +28,7 @@ QUERIES = [
     "SELECT COUNT(*) FROM pz.photoz WHERE object_id IN (SELECT -4 * visit_id FROM visit)",
     "SELECT COUNT(*) FROM pz.photoz JOIN gaia.source ON object_id = source_id - 70",
     "SELECT object_id, z FROM object JOIN pz.photoz USING (object_id) WHERE DISTANCE(ra, dec, 10, 20) < 3",
+    "SELECT object_id FROM ml.image WHERE DISTANCE(ra, dec, 1, 30) < 8",
     "SELECT name, score, ra FROM ml.note LEFT JOIN named USING (name)",
     "SELECT * FROM ml.note WHERE name IN ('N7', 'N8')",
 ]
@@ -39,6 +40,8 @@ class ExternalCatalogTest(ReferenceTestCase):
             self.check_answer(SERVICE, sql)
         self.check_left_join(SERVICE, "gaia.source s", "object o", "source_id", MATCH)
         self.check_left_join(SERVICE, "object o", "gaia.source s", "object_id", MATCH)
+        cone = "(SELECT * FROM object WHERE DISTANCE(ra, dec, 0, 0) < 2) o"
+        self.check_answer(SERVICE, f"SELECT object_id, source_id FROM {cone} LEFT JOIN gaia.source s ON {MATCH}")
 
     def test_value_added_join_needs_no_exchange(self):
         self.assertEqual(self.explain_query(SERVICE, PHOTOZ_JOIN).count("each chunk of"), 1)

@@ -23,6 +23,7 @@ TABLES = {
                     FROM range(90000) t(i)""",
     "pz.lens": "SELECT object_id + 1 AS lens_id, ra, dec FROM dr1.object WHERE object_id % 1000 = 0",
     "ml.class": "SELECT (i - 100)::INTEGER AS object_id, i % 4 AS class_id FROM range(50000) t(i)",
+    "ml.image": "SELECT object_id - (flux < 1)::INT AS object_id, (ra + 2) % 360 AS ra, dec FROM dr1.object",
     "ml.note": "SELECT 'N' || i AS name, i AS score FROM range(200) t(i)",
 }
 POSITION = "ra_column: ra, dec_column: dec"
@@ -35,6 +36,7 @@ KINDS = {
     "pz.photoz": "kind: child, parent: dr1.object, parent_id_column: object_id, id_column: estimate_id",
     "pz.lens": f"kind: partitioned, id_column: lens_id, {POSITION}",
     "ml.class": "kind: child, parent: dr1.object, parent_id_column: object_id",
+    "ml.image": f"kind: child, parent: dr1.object, parent_id_column: object_id, {POSITION}",
     "ml.note": "kind: child, parent: dr1.named, parent_id_column: name",
 }
 

@@ -18,6 +18,7 @@ import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.planner.api.PlannedQuery;
@@ -211,6 +212,46 @@ class PlanShapeTest implements PlanningContext {
                 .filteredOn(stage -> stage.getKind() == Stage.Kind.CHUNKS)
                 .isNotEmpty()
                 .allSatisfy(stage -> assertThat(Stages.getRoutedInputs(stage)).isNotEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void prunesBothCatalogsOfACrossMatchInACone(String join) {
+        String sql = "SELECT o.object_id, s.ra FROM object o " + join
+                + " gaia.source s ON DISTANCE(o.ra, o.dec, s.ra, s.dec) < 0.0003 WHERE CONTAINS(POINT(o.ra, o.dec), CIRCLE(10, 20, 0.05)) = 1";
+        assertThat(new Planner().plan(sql, this).plan().getStagesList())
+                .filteredOn(stage -> stage.getKind() == Stage.Kind.CHUNKS)
+                .hasSizeGreaterThan(1)
+                .allSatisfy(stage ->
+                        assertThat(stage.getConstraintsList()).isNotEmpty().allMatch(ScanConstraint::hasRegions));
+    }
+
+    @Override
+    public List<String> getCatalogNames() {
+        return List.of("gaia");
+    }
+
+    @Override
+    public ReleaseSchema pinCatalog(String name) {
+        TableSchema table = scaleTable("object", 2_000_000_000L);
+        return new ReleaseSchema(
+                name,
+                name,
+                RELEASE.overlapDegrees(),
+                3000,
+                List.of(new TableSchema(
+                        "gaia.source",
+                        table.kind(),
+                        "",
+                        table.columns(),
+                        table.idColumn(),
+                        table.raColumn(),
+                        table.decColumn(),
+                        "",
+                        table.rowCount(),
+                        table.statistics())),
+                true,
+                "");
     }
 
     @Override

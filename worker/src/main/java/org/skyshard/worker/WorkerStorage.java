@@ -32,8 +32,8 @@ import org.skyshard.storage.scan.ScanStore;
 
 /** A worker's access to its release files. A file that fails a read is reported for repair. Thread-safe. */
 final class WorkerStorage implements TableProvider, AutoCloseable {
-    /** Many units route at once, and their reads of the index compete with lookups. */
-    private static final int CONCURRENT_INDEX_REQUEST_COUNT = 2;
+    /** Divided among the tasks of a routing stage, since their reads of the index compete with lookups. */
+    private static final int CONCURRENT_INDEX_REQUEST_COUNT = 16;
 
     private final PeerIdLocator locator;
     private final WorkerReleases releases;
@@ -90,7 +90,10 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
 
     @Override
     public ChunkRouter getChunkRouter(TaskRequest request) {
-        return new ReleaseRouter(getManifests(request), locator, CONCURRENT_INDEX_REQUEST_COUNT);
+        return new ReleaseRouter(
+                getManifests(request),
+                locator,
+                Math.ceilDiv(CONCURRENT_INDEX_REQUEST_COUNT, Math.max(1, request.getStageTaskCount())));
     }
 
     ChunkVisit openLookup(ReleaseManifest manifest, int chunk, LookupBudget budget) {

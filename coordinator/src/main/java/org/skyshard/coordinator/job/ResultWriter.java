@@ -73,6 +73,7 @@ final class ResultWriter implements AutoCloseable {
     private final Map<String, CompletableFuture<StoredPart>> unlistedPartsByName = new HashMap<>();
 
     private final Set<String> formerHolderIds = new TreeSet<>();
+    private final List<NodeInfo> initialWorkers;
     private volatile boolean closed;
 
     ResultWriter(JobContext context, QueryKey key) {
@@ -81,6 +82,7 @@ final class ResultWriter implements AutoCloseable {
         this.files = context.files();
         this.fetcher = context.fetcher();
         this.key = key;
+        this.initialWorkers = membership.getWorkers();
         this.threads = Executors.newFixedThreadPool(
                 Math.max(CONCURRENT_PART_COUNT, membership.getWorkers().size() / 4),
                 Thread.ofVirtual().factory());
@@ -173,6 +175,11 @@ final class ResultWriter implements AutoCloseable {
 
     /** Returns workers that may have files of the job, although no part names them any more. */
     Set<String> getFormerHolderIds() {
+        // A worker that has left may hold parts whose write or deletion failed.
+        initialWorkers.stream()
+                .map(NodeInfo::id)
+                .filter(id -> membership.findNode(id).isEmpty())
+                .forEach(formerHolderIds::add);
         return formerHolderIds;
     }
 

@@ -31,6 +31,11 @@ public record PlannerOptions(
         return gatherBytes / 256.0;
     }
 
+    /** Returns the rows whose exchange costs as much as routing one row through the ID index (journal/extra-tables.md). */
+    public double getRowsPerRoutedId() {
+        return 32 * getScale();
+    }
+
     /** Returns the defaults scaled so that each byte threshold is {@code bytes}. */
     public static PlannerOptions scaleTo(long bytes) {
         double scale = (double) bytes / DEFAULT.gatherBytes;

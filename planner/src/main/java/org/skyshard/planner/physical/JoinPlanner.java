@@ -147,8 +147,7 @@ final class JoinPlanner {
                 inlined = merged != null && probes.size() == 1;
                 distribution = merged != null && inlined ? merged : single;
             } else if (distribution instanceof Distribution.Chunked chunked) {
-                Distribution.Chunked pruned = chunked.addConstraints(new ConstraintExtractor(chunked)
-                        .extractFromJoin(inputs, stages.getOptions().constantRows()));
+                Distribution.Chunked pruned = addJoinConstraints(inputs, chunked);
                 routed = new JoinRouting(inputs, pruned, stages, estimator).route(gathered);
                 distribution = routed == null ? pruned : pruned.addConstraints(routed.constraints());
             }
@@ -163,10 +162,12 @@ final class JoinPlanner {
         Distribution.Chunked probe = JoinInputs.findChunked(inputs.left());
         if (probe == null
                 || join.type() == JoinType.FULL
+                || !JoinRouting.isLarge(estimator.estimateRows(join.right()), stages.getOptions())
                 || (!inputs.isInner() && estimator.estimateRows(join.right()) > estimator.estimateRows(join.left()))) {
             return null;
         }
-        JoinRouting.Result routed = new JoinRouting(inputs, probe, stages, estimator)
+        Distribution.Chunked pruned = addJoinConstraints(inputs, probe);
+        JoinRouting.Result routed = new JoinRouting(inputs, pruned, stages, estimator)
                 .routeOnWorkers(chunkMaps, estimator.estimateBytes(join.right()));
         return routed == null
                 ? null
@@ -175,7 +176,12 @@ final class JoinPlanner {
                         inputs.left().getFirst(),
                         routed.build(),
                         byDistance,
-                        probe.addConstraints(routed.constraints()));
+                        pruned.addConstraints(routed.constraints()));
+    }
+
+    private Distribution.Chunked addJoinConstraints(JoinInputs inputs, Distribution.Chunked probe) {
+        return probe.addConstraints(new ConstraintExtractor(probe)
+                .extractFromJoin(inputs, stages.getOptions().constantRows()));
     }
 
     private static Fragment createJoin(

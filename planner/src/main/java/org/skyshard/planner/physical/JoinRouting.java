@@ -9,6 +9,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
@@ -60,11 +61,13 @@ final class JoinRouting {
     private final Distribution.Chunked probe;
     private final StageGraph stages;
     private final double rowCount;
+    private final double probeRowCount;
 
     JoinRouting(JoinInputs inputs, Distribution.Chunked probe, StageGraph stages, Estimator estimator) {
         this.inputs = inputs;
         this.probe = probe;
         this.stages = stages;
+        this.probeRowCount = estimator.estimateRows(inputs.join().left());
         this.rowCount = estimator.estimateRows(inputs.join().right());
     }
 
@@ -73,9 +76,8 @@ final class JoinRouting {
     Result route(Fragment build) {
         boolean isLargeClientTable = rowCount > stages.getOptions().constantRows()
                 && Relations.contains(inputs.join().right(), this::isClientTable);
-        boolean isPruned =
-                probe.constraints().stream().anyMatch(constraint -> !constraint.hasRange() && !constraint.hasSample());
-        if (!isLargeClientTable && (isPruned || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
+
+        if (!isLargeClientTable && (isPruned() || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
             return null;
         }
         Target target = findTarget(MAXIMUM_ADDED_COPIES);
@@ -94,7 +96,7 @@ final class JoinRouting {
      */
     @Nullable
     Result routeOnWorkers(ChunkMaps chunkMaps, double buildBytes) {
-        if (rowCount <= MAXIMUM_COMPUTED_ROWS * stages.getOptions().getScale()) {
+        if (isPruned() && buildBytes <= stages.getOptions().broadcastBytes()) {
             return null;
         }
         Target target = findTarget(rowCount * MAXIMUM_ADDED_COPIES_PER_ROW);
@@ -106,6 +108,10 @@ final class JoinRouting {
                 StagePlanner.mapBranches(inputs.right(), branch -> branch.compute(target.values(), computed));
         ChunkRouting routing = target.createRouting(branches.getFirst(), computed);
         if (routing.hasIdColumn()
+                && probeRowCount < rowCount * stages.getOptions().getRowsPerRoutedId()) {
+            return null;
+        }
+        if (routing.hasIdColumn()
                 && branches.stream().anyMatch(branch -> branch.distribution() instanceof Distribution.Chunked)) {
             // A thread of a convoy must not wait for the ID index.
             Column id = branches.getFirst().columns().get(routing.getIdColumn());
@@ -115,6 +121,15 @@ final class JoinRouting {
                 stages.partitionByChunk(branches, routing, buildBytes),
                 inputs.right().getFirst().columns(),
                 routing);
+    }
+
+    /** Returns true for a build side that {@link #routeOnWorkers} should be tried for. */
+    static boolean isLarge(double rowCount, PlannerOptions options) {
+        return rowCount > MAXIMUM_COMPUTED_ROWS * options.getScale();
+    }
+
+    private boolean isPruned() {
+        return probe.constraints().stream().anyMatch(constraint -> !constraint.hasRange() && !constraint.hasSample());
     }
 
     private boolean isClientTable(Relation node) {

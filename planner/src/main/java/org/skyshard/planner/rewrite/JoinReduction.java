@@ -9,10 +9,12 @@ import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -90,16 +92,31 @@ final class JoinReduction {
         return addUnmatchedRows(JoinType.INNER, Determinism.makeRepeatable(right), left, join.condition());
     }
 
-    /** Returns true if the left input is too large to broadcast, but can be routed to the chunks of a much larger right one. */
+    /** The cone prunes the other input of a neighbor join only if it is evaluated for each use. */
+    private static boolean selectsCone(Relation relation) {
+        return switch (relation) {
+            case Relation.Project project -> selectsCone(project.input());
+            case Relation.Filter(var input, var condition) ->
+                Scalars.getConjuncts(condition).stream()
+                        .anyMatch(conjunct ->
+                                conjunct instanceof Call call && DistanceCondition.match(input, call) != null);
+            default -> false;
+        };
+    }
+
+    /** Returns true if the left input is a cone or too large to broadcast, and can select the chunks of a much larger right one. */
     private boolean isRoutable(Relation.Join join, JoinCondition condition) {
-        if (estimator.estimateBytes(join.left()) <= options.broadcastBytes()
+        if ((estimator.estimateBytes(join.left()) <= options.broadcastBytes()
+                        && !(condition.distance() != null && selectsCone(join.left())))
                 || estimator.estimateRows(join.left()) > MAXIMUM_FRACTION * estimator.estimateRows(join.right())
                 || !Determinism.isRepeatable(join.left())) {
             return false;
         }
         Stream<Scalar> ids = condition.keys().stream()
                 .map(JoinCondition.Key::right)
-                .filter(key -> ChunkLocality.isLocalParentId(join.right(), key));
+                .filter(key -> ChunkLocality.isLocalParentId(join.right(), key)
+                        && estimator.estimateRows(join.right())
+                                >= estimator.estimateRows(join.left()) * options.getRowsPerRoutedId());
         Stream<Scalar> positions = Stream.ofNullable(condition.distance())
                 .map(distance -> distance.second().ra());
         return Stream.concat(ids, positions)
