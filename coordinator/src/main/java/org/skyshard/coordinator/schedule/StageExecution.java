@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +43,13 @@ final class StageExecution {
 
     /** The chunks that went to other replicas while each worker was unreachable. */
     final Map<String, RoaringBitmap> displacedChunks = new TreeMap<>();
+
+    /**
+     * Until the first assignment after a restore: where the chunks ran, unless on their first replica. They go there again, so that the
+     * worker's task can be adopted.
+     */
+    @Nullable
+    Map<Integer, String> formerWorkersByChunk;
 
     boolean blocked;
     long blockedNanos;
@@ -309,6 +317,15 @@ final class StageExecution {
         StageSnapshot.Builder snapshot =
                 StageSnapshot.newBuilder().addAllPartials(ledger.getPartials()).setConsumedChecksum(consumedChecksum);
         failures.getUnitsByLossCount().forEach(units -> snapshot.addFailedUnits(UnitSets.encode(units)));
+        Map<String, RoaringBitmap> movedChunks = new TreeMap<>();
+        for (Task task : tasks) {
+            if (RoaringBitmap.intersects(task.movedChunks, task.remainingUnits)) {
+                movedChunks
+                        .computeIfAbsent(task.getNodeId(), _ -> new RoaringBitmap())
+                        .or(RoaringBitmap.and(task.movedChunks, task.remainingUnits));
+            }
+        }
+        movedChunks.forEach((workerId, chunks) -> snapshot.putMovedChunks(workerId, UnitSets.encode(chunks)));
         return snapshot.build();
     }
 
@@ -317,6 +334,13 @@ final class StageExecution {
         for (Partial partial : snapshot.getPartialsList()) {
             // A later version may prune more chunks. The ledger then rejects the partial, and its other units rerun.
             addPartial(UnitSets.decode(partial.getUnits()), partial);
+        }
+        if (snapshot.getPartialsCount() > 0) {
+            Map<Integer, String> workersByChunk = new HashMap<>();
+            snapshot.getMovedChunksMap()
+                    .forEach((workerId, chunks) ->
+                            UnitSets.decode(chunks).forEach((int chunk) -> workersByChunk.put(chunk, workerId)));
+            formerWorkersByChunk = workersByChunk;
         }
         snapshot.getFailedUnitsList()
                 .forEach(units -> failures.getUnitsByLossCount().add(UnitSets.decode(units)));

@@ -8,6 +8,9 @@ public final class Task {
     /** The units that the task has neither produced nor returned. */
     final RoaringBitmap remainingUnits;
 
+    /** The chunks of a scan whose first replica is on another node. */
+    final RoaringBitmap movedChunks = new RoaringBitmap();
+
     final long startNanos;
     private final String nodeId;
     Runnable cancellation = () -> {};

@@ -72,6 +72,7 @@ final class TaskDispatcher {
             units = units.limit(stage.getLedger().getAcceptedCount() == 0 ? 1 : PROBED_CHUNK_COUNT);
         }
         Assignment assignment = assigner.assign(stage, units, _ -> true);
+        stage.formerWorkersByChunk = null;
         boolean deferred = deferRoutedChunks(stage, assignment.unitsByNode());
         startTasks(stage, assignment.unitsByNode());
         if (stage.isChunkStage() && !query.interactive()) {
@@ -242,6 +243,12 @@ final class TaskDispatcher {
                     RoaringBitmap.andCardinality(stage.startedUnits, units));
             stage.startedUnits.or(units);
             Task task = new Task(stage, nodeId, units, environment.getNanos());
+            if (stage.isChunkStage() && !query.interactive()) {
+                ChunkReplicas replicas = query.getSource(stage).replicas();
+                units.stream()
+                        .filter(chunk -> replicas.getWorkers(chunk).indexOf(nodeId) != 0)
+                        .forEach(task.movedChunks::add);
+            }
             stage.tasks.add(task);
             tasks.add(task);
             TaskRequest request = requests.createRequest(units);

@@ -1,9 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
 import com.google.common.base.Preconditions;
-import com.google.common.graph.Traverser;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -17,7 +14,6 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.plan.Scan;
 import org.skyshard.plan.StageOutput;
 import org.skyshard.plan.Stages;
 
@@ -47,7 +43,7 @@ final class TaskRequests {
         this.encodedStage = stage.stage.toByteString();
         this.outputKey =
                 stage.isChunkStage() && !query.interactive() && query.key().getEpoch() > 0
-                        ? computeOutputKey()
+                        ? OutputKeys.computeKey(query, stage)
                         : ByteString.EMPTY;
         this.taskCount = taskCount;
         this.inlineBytesPerUnit = (double) computeInlineBytes(context, stage)
@@ -66,25 +62,6 @@ final class TaskRequests {
                 INLINE_BYTES_PER_STAGE / copyCount - stage.getInlineBytes(),
                 0,
                 context.environment().getInlineBudget().computeGrantBytes() / copyCount);
-    }
-
-    /** Hashes everything on which the rows of a chunk depend, so that tasks of different owners can replace each other. */
-    private ByteString computeOutputKey() {
-        Hasher hasher = Hashing.sha256()
-                .newHasher()
-                .putUnencodedChars(query.key().getId() + query.getSource(stage).manifestHashes())
-                .putBytes(query.plan().toByteArray())
-                .putInt(stage.id);
-        for (StageExecution producer :
-                Traverser.<StageExecution>forGraph(consumer -> consumer.inputs).breadthFirst(stage.inputs)) {
-            hasher.putLong(producer.consumedChecksum);
-            // A table that the owner supplies, such as one of TAP_SCHEMA, can differ when the next owner reads it
-            // again.
-            if (Stages.hasScan(producer.stage, Scan.Source.ATTACHED)) {
-                producer.getOutput().forEach(partial -> hasher.putUnencodedChars(partial.getName()));
-            }
-        }
-        return ByteString.copyFrom(hasher.hash().asBytes());
     }
 
     TaskRequest createRequest(RoaringBitmap units) {

@@ -100,6 +100,9 @@ final class UnitAssigner {
                 : environment
                         .getWorkerLoads()
                         .findSuccessor(query.getSource(stage).getManifestHash(), chunk, environment.getNanos());
+        if (stage.formerWorkersByChunk != null && !replicas.isEmpty() && environment.isReachable(replicas.getFirst())) {
+            successorId = stage.formerWorkersByChunk.get(chunk);
+        }
         int offset = successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId));
         String node = findNode(stage, chunk, replicas, offset, isAllowed);
         if (node != null
