@@ -103,3 +103,5 @@ SELECT o.object_id, o.class, d.band, MAX(o.flux), MIN(o.tract) FILTER (WHERE d.f
 SELECT d.detection_id, t.n FROM detection d LEFT JOIN (SELECT visit_id, COUNT(*) AS n FROM detection GROUP BY 1) t ON t.visit_id IS NOT DISTINCT FROM d.visit_id
 SELECT o.object_id, t.n FROM object o JOIN (SELECT class, COUNT(*) AS n FROM object GROUP BY 1) t ON t.class IS NOT DISTINCT FROM o.class
 SELECT SUM(CASE WHEN visit_id IN (SELECT visit_id / 3 - 2 FROM visit) THEN 1 ELSE 0 END) FROM detection WHERE visit_id IN (SELECT visit_id / 2 FROM visit)
+-- A limit that is reached while a full join has buffered pairs.
+SELECT COUNT(*) FROM (SELECT 1 FROM detection a FULL JOIN detection b ON a.band = b.band AND MOD(a.visit_id + b.visit_id, 3) > 0 WHERE COALESCE(a.mjd, b.mjd) > 0 LIMIT 1000) t

@@ -142,7 +142,8 @@ public final class PairEmitter {
 
     /** Emits the table's unmatched rows, if the join type keeps them. */
     void finishTable(JoinTable table, int rowCount) {
-        if (!definition.keepsUnmatchedRightRows()) {
+        // A satisfied operator has ended the probe early, so the matches are incomplete and pairs may still be buffered.
+if (!definition.keepsUnmatchedRightRows() || downstream.isSatisfied()) {
             return;
         }
         List<DataType> leftTypes = definition.leftTypes();
