@@ -34,3 +34,9 @@ SELECT detection_id, LAG(flux, 3) OVER w, SUM(flux) OVER w, DENSE_RANK() OVER (O
 SELECT object_id, LAG(ra) OVER (ORDER BY object_id, object_id DESC) FROM object
 SELECT detection_id, BIT_XOR(visit_id) OVER w, BIT_AND(visit_id) OVER w, ARG_MIN(band, SIN(detection_id)) OVER w FROM detection WINDOW w AS (PARTITION BY object_id ORDER BY detection_id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW)
 SELECT detection_id, BIT_XOR(visit_id) OVER (ORDER BY detection_id), BIT_XOR(detection_id) OVER w, ARG_MAX(flux, SIN(detection_id)) OVER w, BIT_OR(visit_id) OVER (PARTITION BY band) FROM detection WINDOW w AS (ORDER BY detection_id ROWS 300 PRECEDING)
+-- Running aggregates, bounded frames and mixed calls over several ranges.
+SELECT detection_id, SUM(flux) OVER w, AVG(flux) OVER w, COUNT(*) FILTER (WHERE band = 'r') OVER w, MAX(band) OVER w, VAR_SAMP(mjd * 2) OVER w FROM detection WINDOW w AS (ORDER BY visit_id DESC)
+SELECT object_id, SUM(COALESCE(flags, 1)) OVER w, MIN(flux) OVER w, SUM(1) OVER w FROM object WINDOW w AS (PARTITION BY class ORDER BY tract NULLS FIRST, object_id ROWS UNBOUNDED PRECEDING)
+SELECT object_id, LAG(flux, 40) OVER w, LEAD(class, 2, 'none') OVER w, SUM(flux) OVER (w ROWS BETWEEN 3 FOLLOWING AND 70 FOLLOWING) FROM object WINDOW w AS (PARTITION BY is_primary ORDER BY tract DESC, object_id)
+SELECT COUNT(DISTINCT previous), COUNT(previous) FROM (SELECT LAG(detection_id) OVER (ORDER BY visit_id) previous FROM detection) t
+SELECT object_id, RANK() OVER w, DENSE_RANK() OVER w, SUM(flux) OVER w, LAG(ra) OVER w FROM object WINDOW w AS (ORDER BY tract, object_id)

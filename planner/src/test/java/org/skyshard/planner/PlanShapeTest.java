@@ -97,6 +97,7 @@ class PlanShapeTest implements PlanningContext {
             C S C | Aggregate PARTIAL by band | SELECT flux - AVG(flux) OVER (PARTITION BY band) FROM detection
             C S Cr P P | with the unit index | SELECT NTILE(10) OVER (ORDER BY flux) FROM object
             C S Cr P P | with the unit index | SELECT DENSE_RANK() OVER (ORDER BY flux) FROM object
+            C S Cr P P | Aggregate PARTIAL | SELECT SUM(flux) OVER (ORDER BY ra) FROM object
             C S Cr P P | UnionAll | SELECT ra - LAG(ra) OVER (ORDER BY ra) FROM object
             C S Cr P P P | UnionAll | SELECT AVG(flux) OVER (ORDER BY ra ROWS BETWEEN 5 PRECEDING AND 5 FOLLOWING) FROM object
             Ch P S Pr P | Sort | SELECT mjd FROM detection WHERE SIN(flux) > 0.9 ORDER BY flux

@@ -142,8 +142,9 @@ public final class PairEmitter {
 
     /** Emits the table's unmatched rows, if the join type keeps them. */
     void finishTable(JoinTable table, int rowCount) {
-        // A satisfied operator has ended the probe early, so the matches are incomplete and pairs may still be buffered.
-if (!definition.keepsUnmatchedRightRows() || downstream.isSatisfied()) {
+        // A satisfied operator has ended the probe early, so the matches are incomplete and pairs may still be
+        // buffered.
+        if (!definition.keepsUnmatchedRightRows() || downstream.isSatisfied()) {
             return;
         }
         List<DataType> leftTypes = definition.leftTypes();

@@ -38,6 +38,13 @@ public record WindowFunction(
         return aggregation == null ? arguments : aggregation.getScalars();
     }
 
+    /** Returns true if the frame extends from the partition's start to the current row, without an exclusion. */
+    public boolean hasRunningFrame() {
+        return template.getStart().getKind() == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
+                && template.getEnd().getKind() == WindowCall.Bound.Kind.CURRENT_ROW
+                && template.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS;
+    }
+
     /** Returns true if the result can depend on the order of rows with equal sort keys. */
     public boolean dependsOnPeerOrder() {
         return switch (template.getKind()) {

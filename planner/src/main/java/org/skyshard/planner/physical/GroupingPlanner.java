@@ -138,19 +138,24 @@ final class GroupingPlanner {
                     column -> rowProjection.getOrDefault(column, column)));
         }
         List<Fragment> partials = StagePlanner.mapBranches(
-                inputs,
-                input -> Fragment.create(
-                                input.createParent()
-                                        .setAggregate(encodeAggregate(finest, input, Aggregate.Mode.PARTIAL)),
-                                Relations.concatenate(finest.keys(), states),
-                                input.distribution())
-                        .expandRows(projections));
+                inputs, input -> aggregatePartially(finest, input, states).expandRows(projections));
         double stateBytes = estimateStateBytes(aggregate, partials.getFirst().columns());
         return mergeStates(
                 aggregate,
                 encodeAggregate(finest, inputs.getFirst(), Aggregate.Mode.FINAL),
                 partials,
                 needsPartitions(aggregate, stateBytes) ? chooseMergePartitionCount(aggregate, stateBytes) : 1);
+    }
+
+    /** Returns the keys, and the serialized state of each call in the columns {@code states}. */
+    Fragment aggregatePartially(Relation.Aggregate aggregate, Fragment rows, List<Column> states) {
+        List<Scalar> operands = new ArrayList<>();
+        aggregate.calls().values().forEach(call -> addOperands(call, operands));
+        Fragment input = rows.compute(operands, computed);
+        return Fragment.create(
+                input.createParent().setAggregate(encodeAggregate(aggregate, input, Aggregate.Mode.PARTIAL)),
+                Relations.concatenate(aggregate.keys(), states),
+                input.distribution());
     }
 
     private static List<Column> createStateColumns(Relation.Aggregate aggregate) {
@@ -191,12 +196,10 @@ final class GroupingPlanner {
                 && limit.maximumRank() <= MAXIMUM_RANKED_ROWS) {
             inputs = StagePlanner.mapBranches(
                     branches, branch -> filterByRank(window, (int) limit.maximumRank(), branch));
-        } else if (WindowRanges.isProfitable(window, estimator, stages)) {
-            if (RangeRanking.supportsCalls(window)) {
-                return new RangeRanking(estimator, stages, this).planWindow(window, branches);
-            }
-            if (RangeOverlaps.supportsCalls(window)) {
-                return new RangeOverlaps(estimator, stages, this).planWindow(window, branches);
+        } else {
+            Fragment distributed = new RangeWindowPlanner(estimator, stages, this).planWindow(window, branches);
+            if (distributed != null) {
+                return distributed;
             }
         }
         if (limit != null

@@ -14,7 +14,6 @@ import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 
 /**
  * Evaluates LAG, LEAD and bounded ROWS frames over a few large window partitions on many cores. One stage collects the first and
@@ -130,12 +129,10 @@ final class RangeOverlaps {
     /** Returns the first {@code rowCount} rows, in {@code order}, of the ranges whose index compares so with the current one's. */
     private Fragment planNearestRows(WindowRanges ranges, Function comparison, List<Ordering> order, long rowCount) {
         Column sourceIndex = new Column(ValueType.BIGINT);
-        Column currentIndex = new Column(ValueType.BIGINT);
+
         Fragment edgeRows = stages.materialize(SortPlanner.sortInPlace(ranges.rows(), order, rowCount, 0)
                 .joinOnColumns(ranges.createIndex(sourceIndex), List.of()));
-        Fragment candidates = edgeRows.withDistribution(ranges.rows().distribution())
-                .joinOnColumns(ranges.createIndex(currentIndex), List.of())
-                .filter(Scalars.createPredicate(comparison, sourceIndex, currentIndex));
+        Fragment candidates = ranges.selectFromOtherRanges(edgeRows, sourceIndex, comparison);
         return markRows(SortPlanner.sortInPlace(candidates, order, rowCount, 0), ranges, false);
     }
 

@@ -55,11 +55,7 @@ final class RangeRanking {
     }
 
     private static boolean isRunningCount(WindowFunction call) {
-        WindowCall frame = call.template();
-        return Aggregation.COUNT_ROWS.equals(call.aggregation())
-                && frame.getStart().getKind() == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
-                && frame.getEnd().getKind() == WindowCall.Bound.Kind.CURRENT_ROW
-                && frame.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS;
+        return Aggregation.COUNT_ROWS.equals(call.aggregation()) && call.hasRunningFrame();
     }
 
     Fragment planWindow(Relation.Window window, List<Fragment> branches) {

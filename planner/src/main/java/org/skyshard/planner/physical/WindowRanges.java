@@ -1,13 +1,16 @@
 package org.skyshard.planner.physical;
 
 import java.util.List;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Values;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalars;
 
 /**
  * The input of a window, exchanged by ranges of its partition and order keys. Peers are in one range.
@@ -18,16 +21,6 @@ import org.skyshard.planner.scalar.Column;
 record WindowRanges(Fragment rows, List<Column> keys, List<Ordering> order) {
     /** Sizes ranges at about 100,000 rows, which are sorted within the cache and evaluated without a spill file. */
     private static final double BYTES_PER_ROW = 640;
-
-    private static final double MINIMUM_ROW_COUNT = 500_000;
-
-    /** Returns true if the window is ordered and large, and has too few partitions to occupy the cores. */
-    static boolean isProfitable(Relation.Window window, Estimator estimator, StageGraph stages) {
-        double scale = stages.getOptions().getScale();
-        return !window.order().isEmpty()
-                && estimator.estimateRows(window.input()) > MINIMUM_ROW_COUNT * scale
-                && 2 * estimator.estimateGroups(window.input(), window.partition()) * scale <= stages.getCoreCount();
-    }
 
     static WindowRanges exchangeRows(
             Relation.Window window,
@@ -44,6 +37,14 @@ record WindowRanges(Fragment rows, List<Column> keys, List<Ordering> order) {
                 new SortPlanner(estimator, stages).partitionByRange(window.input(), order, branches, rangeCount),
                 keys,
                 order);
+    }
+
+    /** Returns those rows of a gathered fragment whose {@code sourceIndex} compares so with the index of the current range. */
+    Fragment selectFromOtherRanges(Fragment gathered, Column sourceIndex, Function comparison) {
+        Column currentIndex = new Column(ValueType.BIGINT);
+        return gathered.withDistribution(rows.distribution())
+                .joinOnColumns(createIndex(currentIndex), List.of())
+                .filter(Scalars.createPredicate(comparison, sourceIndex, currentIndex));
     }
 
     /** Returns one row for each range, with its index. */

@@ -28,6 +28,9 @@ final class PlanFeatures {
                                             .anyMatch(leaf -> leaf.getValues().getUnitIndex())),
             "expanded states",
             node -> node.hasExpand() && node.getInputs(0).getAggregate().getMode() == Aggregate.Mode.PARTIAL,
+            "range accumulation",
+            node -> node.getWindow().getCallsList().stream()
+                    .anyMatch(call -> call.getAggregate().hasStateColumn()),
             "rank filter",
             PlanNode::hasRankFilter,
             "unaggregated exchange",

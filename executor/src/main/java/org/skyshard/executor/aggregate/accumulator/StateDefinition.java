@@ -8,11 +8,13 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
@@ -140,6 +142,22 @@ public final class StateDefinition {
         try (ArrayLease lease = new ArrayLease()) {
             accumulator.addRows(getArguments(batch), rows, grouping, applyFilter(batch, rows, lease), lease);
         }
+        mergeStateColumn(accumulator, batch, rows, grouping);
+    }
+
+    private void mergeStateColumn(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
+        if (!calls.getFirst().hasStateColumn()) {
+            return;
+        }
+        BytesColumn states = (BytesColumn) batch.getColumn(calls.getFirst().getStateColumn());
+        StateReader reader = new StateReader(states);
+        int[] batchRows = rows.getRows();
+        grouping.visitPositions((group, position) -> {
+            if (!states.isNull(batchRows[position])) {
+                reader.seekRow(batchRows[position]);
+                accumulator.mergeState(group, reader);
+            }
+        });
     }
 
     public List<ColumnVector> getArguments(RowBatch batch) {
@@ -162,6 +180,7 @@ public final class StateDefinition {
             RowBatch batch, InputRows rows, Grouping grouping, int groupCount, ArrayLease lease) {
         Accumulator accumulator = createAccumulator(groupCount);
         accumulator.addOnlyRows(getArguments(batch), rows, grouping, applyFilter(batch, rows, lease), lease);
+        mergeStateColumn(accumulator, batch, rows, grouping);
         return accumulator;
     }
 
