@@ -30,11 +30,11 @@ def measure_downloads(session: Session) -> None:
 
 def describe_downloads(job_url: str, result_format: str) -> str:
     part_urls = [part["url"] for part in json.loads(read_text(f"{job_url}/results/parts?FORMAT={result_format}"))["parts"]]
+    _, range_seconds = run_curl([f"{job_url}/results/result?FORMAT={result_format}"], "--range", "-65536")
     file_bytes, file_seconds = run_curl([f"{job_url}/results/result?FORMAT={result_format}"])
     part_bytes, part_seconds = run_curl(part_urls)
-    _, range_seconds = run_curl(part_urls[-1:], "--range", "-65536")
     return (f"{file_bytes / 1e6:.0f} MB, one file {file_bytes / file_seconds / 1e6:.0f} MB/s,"
-            f" parts {part_bytes / part_seconds / 1e6:.0f} MB/s, first range of a part {range_seconds:.2f} s")
+            f" parts {part_bytes / part_seconds / 1e6:.0f} MB/s, first range {range_seconds:.2f} s")
 
 
 def run_curl(urls: list[str], *options: str) -> tuple[int, float]:

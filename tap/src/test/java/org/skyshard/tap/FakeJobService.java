@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.exchange.protocol.MeasuredRowGroup;
 
 /** Keeps jobs in memory. A started job ends at once, except that the query {@code hold} stays QUEUED. */
 final class FakeJobService implements JobService {
@@ -63,6 +65,12 @@ final class FakeJobService implements JobService {
     @Override
     public List<TableSchema> listPersonalTables(String user, UserRole role) {
         return List.of();
+    }
+
+    @Override
+    public Iterator<MeasuredRowGroup> measureRowGroups(
+            String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
+        throw new SkyshardException(ErrorCode.UNAVAILABLE, "there are no workers");
     }
 
     @Override

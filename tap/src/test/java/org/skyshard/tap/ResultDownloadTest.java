@@ -110,7 +110,7 @@ class ResultDownloadTest extends ServerFixture {
                 - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
         FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerOffset, bytes.length));
         assertThat(footer.getNum_rows()).isEqualTo(2400);
-        assertThat(footer.getRow_groups()).hasSize(12);
+        assertThat(footer.getRow_groups()).hasSize(13);
         long offset = 4;
         for (RowGroup rowGroup : footer.getRow_groups()) {
             for (int index = 0; index < columns.size(); index++) {
@@ -170,7 +170,7 @@ class ResultDownloadTest extends ServerFixture {
         CRC32C checksum = new CRC32C();
         for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
             HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
-            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-4\"");
+            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-5\"");
             checksum.update(response.body());
         }
         assertThat(checksum.getValue()).isEqualTo(1696831184L);

@@ -18,11 +18,14 @@ import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.ScheduledChannel;
 import org.skyshard.exchange.partial.PartialFile;
 import org.skyshard.exchange.partial.QueryScopes;
+import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
+import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
@@ -37,12 +40,19 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ConvoyScheduler convoys;
     private final QueryScopes scopes;
     private final FileStore fileStore;
+    private final RowGroupMeasurer measurer;
 
     /** Long file I/O would occupy the carriers of the virtual threads that serve lookups. Idle threads end by themselves. */
     private final ExecutorService diskThreads =
             Executors.newCachedThreadPool(ExecutionThreads.createBulkFactory("result-sync"));
 
-    ChunkService(WorkerStorage storage, ConvoyScheduler convoys, QueryScopes scopes, FileStore fileStore) {
+    ChunkService(
+            WorkerStorage storage,
+            ConvoyScheduler convoys,
+            QueryScopes scopes,
+            FileStore fileStore,
+            RowGroupMeasurer measurer) {
+        this.measurer = measurer;
         this.storage = storage;
         this.convoys = convoys;
         this.scopes = scopes;
@@ -76,6 +86,11 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                     .setChunkCount(convoys.yieldChunks(request))
                     .build();
         });
+    }
+
+    @Override
+    public void measureRowGroups(MeasureRowGroupsRequest request, StreamObserver<MeasureRowGroupsResponse> observer) {
+        diskThreads.execute(() -> RpcErrors.sendResponse(observer, () -> measurer.measureRowGroups(request)));
     }
 
     /** Links the file instead of moving it, so that the partial stays readable if the job has to try again. */

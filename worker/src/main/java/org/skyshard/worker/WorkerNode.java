@@ -7,6 +7,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
@@ -108,7 +109,15 @@ public final class WorkerNode implements AutoCloseable {
         runtime.getServer().addService(taskService);
         runtime.getServer().addService(ingest);
         runtime.getServer()
-                .addDiskBoundService(new ChunkService(storage, convoys, executor.getScopes(), runtime.getFileStore()));
+                .addDiskBoundService(new ChunkService(
+                        storage,
+                        convoys,
+                        executor.getScopes(),
+                        runtime.getFileStore(),
+                        new RowGroupMeasurer(
+                                executor.getFetcher(),
+                                runtime.getConfiguration().memoryBytes() / 8,
+                                runtime.getCounters())));
     }
 
     /** Delivers the unsealed work of all scans. Call it before the node leaves the membership. */

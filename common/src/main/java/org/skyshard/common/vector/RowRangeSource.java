@@ -30,16 +30,21 @@ public final class RowRangeSource implements BatchSource {
             int count = Math.clamp(endRow - sourceRowCount, 0, batch.rowCount()) - start;
             sourceRowCount += batch.rowCount();
             if (count > 0) {
-                return new Batch(
-                        count,
-                        start == 0
-                                ? batch.columns()
-                                : batch.columns().stream()
-                                        .map(column -> Vectors.copyRange(column, start, count))
-                                        .toList());
+                return sliceBatch(batch, start, count);
             }
         }
         return null;
+    }
+
+    /** Strings keep their dictionary, so a slice of a slice equals the same slice of the batch. */
+    public static Batch sliceBatch(Batch batch, int firstRow, int rowCount) {
+        return new Batch(
+                rowCount,
+                firstRow == 0
+                        ? batch.columns()
+                        : batch.columns().stream()
+                                .map(column -> Vectors.slice(column, firstRow, rowCount))
+                                .toList());
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.api;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.exchange.protocol.MeasuredRowGroup;
 
 /**
  * Durable asynchronous queries, through any coordinator. Calls block, and each change is on a quorum when its call
@@ -72,6 +74,15 @@ public interface JobService {
     void deleteJob(String jobId);
 
     QueryResult openResult(String jobId);
+
+    /**
+     * Has the workers that hold a range of the result's rows encode it as Parquet, and returns the row groups in order. Throws a
+     * retryable exception, also from the iterator, if they cannot.
+     *
+     * @param sectionRowCount see {@link org.skyshard.exchange.partial.SegmentReader}
+     */
+    Iterator<MeasuredRowGroup> measureRowGroups(
+            String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount);
 
     /** Stores data that is derived from a job's result, until the job is deleted. */
     void writeAttachment(String jobId, String name, byte[] data);

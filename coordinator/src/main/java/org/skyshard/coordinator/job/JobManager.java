@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
 import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.coordinator.job.store.SectionRequests;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.job.table.PersonalTables;
@@ -59,6 +61,7 @@ import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.partial.PartialFetcher;
+import org.skyshard.exchange.protocol.MeasuredRowGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -369,6 +372,17 @@ public final class JobManager implements JobService, AutoCloseable {
                 result.getOverflow(),
                 (firstRow, rowCount) -> ResultBlocks.openRows(files, result, firstRow, rowCount),
                 () -> {});
+    }
+
+    @Override
+    public Iterator<MeasuredRowGroup> measureRowGroups(
+            String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
+        return new SectionRequests(
+                        context.membership(),
+                        context.channels(),
+                        files.readResult(store.getCurrentRecord(jobId)),
+                        segmentBytes)
+                .measureRows(firstRow, rowCount, sectionRowCount);
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -29,7 +30,7 @@ public final class ParquetAssembler {
     private final CountingOutputStream output;
     private final List<ColumnSchema> columns;
     private final Map<String, String> metadata;
-    private final ByteSink serializedRowGroup = new ByteSink();
+
     private final List<ColumnChunk> chunks = new ArrayList<>();
     private ByteString rowGroups = ByteString.EMPTY;
     private int rowGroupCount;
@@ -60,15 +61,41 @@ public final class ParquetAssembler {
         if (footerOmitted) {
             chunks.clear();
         } else if (encoder.endsRowGroup()) {
-            long size = output.getCount() - rowGroupOffset;
-            rowGroups = rowGroups.concat(serializeRowGroup(new RowGroup(chunks, size, encoder.getRowCount())
-                    .setFile_offset(rowGroupOffset)
-                    .setTotal_compressed_size(size)));
-            rowGroupCount++;
-            rowCount += encoder.getRowCount();
-            rowGroupOffset = output.getCount();
+            addRowGroup(new RowGroup(chunks, output.getCount() - rowGroupOffset, encoder.getRowCount()));
             chunks.clear();
         }
+    }
+
+    /** Writes one row group by itself, a column at a time, and returns its metadata for {@link #addDescribedRowGroup}. */
+    public static ByteString describeRowGroup(RowGroupEncoder encoder, List<Batch> batches, OutputStream output)
+            throws IOException {
+        CountingOutputStream bytes = new CountingOutputStream(output);
+        List<ColumnChunk> chunks = new ArrayList<>();
+        for (int column = 0; column < batches.getFirst().columns().size(); column++) {
+            encoder.encodeColumns(batches, column, column + 1);
+            chunks.addAll(encoder.writeTo(bytes));
+        }
+        return serializeRowGroup(new RowGroup(chunks, bytes.getCount(), encoder.getRowCount()));
+    }
+
+    /** Adds a row group to the footer without its bytes. An alternative to {@link #appendColumns}. */
+    public void addDescribedRowGroup(ByteString description) throws IOException {
+        RowGroup rowGroup = new RowGroup();
+        try {
+            rowGroup.read(new TCompactProtocol(new TIOStreamTransport(description.newInput())));
+        } catch (TException e) {
+            throw new IOException(e);
+        }
+        RowGroupEncoder.shiftOffsets(rowGroup.getColumns(), rowGroupOffset);
+        addRowGroup(rowGroup);
+    }
+
+    private void addRowGroup(RowGroup rowGroup) throws IOException {
+        rowGroups = rowGroups.concat(serializeRowGroup(
+                rowGroup.setFile_offset(rowGroupOffset).setTotal_compressed_size(rowGroup.getTotal_byte_size())));
+        rowGroupCount++;
+        rowCount += rowGroup.getNum_rows();
+        rowGroupOffset += rowGroup.getTotal_byte_size();
     }
 
     /** Returns the bytes that end the file, without writing them. */
@@ -91,8 +118,8 @@ public final class ParquetAssembler {
                 .concat(ByteString.copyFrom(tail.toByteArray()));
     }
 
-    private ByteString serializeRowGroup(RowGroup rowGroup) throws IOException {
-        serializedRowGroup.reset();
+    private static ByteString serializeRowGroup(RowGroup rowGroup) throws IOException {
+        ByteSink serializedRowGroup = new ByteSink();
         try {
             rowGroup.write(new TCompactProtocol(new TIOStreamTransport(serializedRowGroup)));
         } catch (TException e) {

@@ -85,7 +85,12 @@ public final class RowGroupEncoder {
 
     /** Writes the columns once, at the end of {@code file}, and returns their chunks with their offsets there. */
     List<ColumnChunk> writeTo(CountingOutputStream file) throws IOException {
-        long shift = file.getCount() - startOffset;
+        shiftOffsets(chunks, file.getCount() - startOffset);
+        bytes.writeTo(file);
+        return chunks;
+    }
+
+    static void shiftOffsets(List<ColumnChunk> chunks, long shift) {
         for (ColumnChunk chunk : chunks) {
             ColumnMetaData metadata = chunk.getMeta_data();
             metadata.setData_page_offset(metadata.getData_page_offset() + shift);
@@ -93,7 +98,5 @@ public final class RowGroupEncoder {
                 metadata.setDictionary_page_offset(metadata.getDictionary_page_offset() + shift);
             }
         }
-        bytes.writeTo(file);
-        return chunks;
     }
 }

@@ -4,11 +4,12 @@ package org.skyshard.tap.format;
  * How a result is divided for encoding. It depends on no setting, so all coordinators produce the same bytes.
  *
  * @param segmentBytes the size of a segment before encoding; in Parquet, a segment is a row group
+ * @param sectionRowCount see {@link org.skyshard.exchange.partial.SegmentReader}
  * @param tasksPerSegment each task encodes a range of a segment's columns
  * @param taskBytes the heap of one task between reading and writing; 0 for a result that needs no reservation
  * @param sharedBytes the heap that does not depend on the number of tasks in progress
  */
-record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long sharedBytes) {
+record EncodingPlan(int segmentBytes, long sectionRowCount, int tasksPerSegment, long taskBytes, long sharedBytes) {
     /** The tasks between reading and writing. A download gets more only while memory is plentiful. */
     static final int MIN_TASK_COUNT = 2;
 
@@ -27,6 +28,7 @@ record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long 
 
     private static final int MAX_ROW_GROUP_BYTES = 256 << 20;
     private static final int TARGET_ROW_GROUP_COUNT = 2000;
+    private static final int MIN_ROW_GROUPS_PER_SECTION = 8;
     private static final int TARGET_COLUMN_CHUNK_COUNT = 500_000;
     private static final int FOOTER_BYTES_PER_COLUMN_CHUNK = 80;
     private static final int COLUMN_TASK_INPUT_BYTES = 8 << 20;
@@ -38,9 +40,9 @@ record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long 
         long valueCount = rowCount * columnCount;
         boolean reserves = valueCount > MAX_UNRESERVED_VALUE_COUNT;
         if (format != ResultFormat.PARQUET) {
-            return new EncodingPlan(ROW_SEGMENT_BYTES, 1, reserves ? ROW_TASK_BYTES : 0, 0);
+            return new EncodingPlan(ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, reserves ? ROW_TASK_BYTES : 0, 0);
         } else if (!reserves) {
-            return new EncodingPlan(MIN_ROW_GROUP_BYTES, 1, 0, 0);
+            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, 0, 0);
         }
         long estimatedBytes = valueCount * Float.BYTES;
         int rowGroupBytes = Math.clamp(
@@ -53,6 +55,7 @@ record EncodingPlan(int segmentBytes, int tasksPerSegment, long taskBytes, long 
         long rowBytes = taskCount == 1 ? 0 : 2L * rowGroupBytes;
         return new EncodingPlan(
                 rowGroupBytes,
+                Math.ceilDiv((long) MIN_ROW_GROUPS_PER_SECTION * rowGroupBytes, (long) Float.BYTES * columnCount),
                 taskCount,
                 (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
                 rowBytes + footerBytes);

@@ -3,6 +3,7 @@ package org.skyshard.tap.format;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -18,7 +19,11 @@ final class ParquetEncoder implements ResultEncoder {
 
     ParquetEncoder(QueryResult result, OutputBuffer output) throws IOException {
         columns = result.getColumns();
-        assembler = new ParquetAssembler(
+        assembler = createAssembler(result, output);
+    }
+
+    static ParquetAssembler createAssembler(QueryResult result, OutputStream output) throws IOException {
+        return new ParquetAssembler(
                 output,
                 result.getColumns(),
                 ImmutableMap.of(

@@ -2,6 +2,7 @@ package org.skyshard.tap.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.coordinator.protocol.SeekPoint;
+import org.skyshard.exchange.partial.SegmentReader;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 import org.skyshard.tap.http.BufferBudget;
 
@@ -49,6 +51,11 @@ public final class ResultStreamer implements AutoCloseable {
     /** Returns true if encoding the result now would make no download queue. */
     public boolean hasMemoryFor(QueryResult result, ResultFormat format) {
         return memory.hasFreeBytes(createPlan(result, format).getRequiredBytes());
+    }
+
+    /** Blocks until the memory for encoding the result is reserved. */
+    public Closeable reserveMemory(QueryResult result, ResultFormat format) {
+        return pipeline.reserveRun(createPlan(result, format))::close;
     }
 
     /** Writes the whole result, and returns its layout. */
@@ -97,7 +104,7 @@ public final class ResultStreamer implements AutoCloseable {
         try (BatchSource source = result.openRows()) {
             SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
             segmentEncoder.encodeRows(
-                    new SegmentReader(source, result.getRowCount(), Long.MAX_VALUE)
+                    new SegmentReader(source, 0, result.getRowCount(), Long.MAX_VALUE, Long.MAX_VALUE)
                             .readSegment()
                             .batches(),
                     0,

@@ -14,8 +14,9 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.exchange.partial.SegmentReader;
+import org.skyshard.exchange.partial.SegmentReader.Segment;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
-import org.skyshard.tap.format.SegmentReader.Segment;
 import org.skyshard.tap.http.BufferBudget;
 
 /**
@@ -96,7 +97,8 @@ final class SegmentPipeline implements AutoCloseable {
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
                     BackgroundWriter writer = new BackgroundWriter(memory, stallTimeout)) {
-                SegmentReader reader = new SegmentReader(source, rowCount, plan.segmentBytes());
+                SegmentReader reader =
+                        new SegmentReader(source, firstRow, rowCount, plan.segmentBytes(), plan.sectionRowCount());
                 for (boolean last = false; !last; ) {
                     last = startSegment(reader, result.getColumns().size(), encoder, writer, listener);
                 }

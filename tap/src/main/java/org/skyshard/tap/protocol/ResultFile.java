@@ -2,6 +2,7 @@ package org.skyshard.tap.protocol;
 
 import java.util.function.Supplier;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.tap.format.ResultFormat;
 
 /**
@@ -10,12 +11,11 @@ import org.skyshard.tap.format.ResultFormat;
  * @param jobResult opens all rows of the job
  */
 record ResultFile(String jobId, ResultPart part, ResultFormat format, Supplier<QueryResult> jobResult) {
-    /** Change it whenever an encoder's bytes change, so that neither a download nor a layout is used across versions. */
-    private static final int ENCODING_VERSION = 4;
 
     /** Identifies the bytes. */
     String getKey() {
-        return jobId + "-" + part.number() + "-" + part.count() + "-" + format + "-" + ENCODING_VERSION;
+        return jobId + "-" + part.number() + "-" + part.count() + "-" + format + "-"
+                + RowGroupMeasurer.ENCODING_VERSION;
     }
 
     QueryResult openResult() {

@@ -3,6 +3,7 @@ package org.skyshard.tap.protocol;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,13 +17,15 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.tap.format.ParquetLayouts;
+import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The layouts of result files. A layout comes from a complete download, or from a measurement: a pass that encodes the
- * file and discards the bytes. Layouts are cached, and those of large files are stored with their jobs. Thread-safe.
+ * file and discards the bytes, on the workers for Parquet. Layouts are cached, and those of large files are stored with their jobs. Thread-safe.
  */
 final class ResultLayouts {
     private static final Logger LOG = LoggerFactory.getLogger(ResultLayouts.class);
@@ -99,10 +102,28 @@ final class ResultLayouts {
     }
 
     private ResultLayout measureLayout(ResultFile file) {
-        try (QueryResult result = file.openResult()) {
-            return streamer.streamResult(result, file.format(), (_, _) -> {});
+        QueryResult jobResult = file.jobResult().get();
+        try (QueryResult result = file.part().selectRows(jobResult)) {
+            Optional<ResultLayout> layout = file.format() == ResultFormat.PARQUET
+                    ? measureOnWorkers(file, file.part().getFirstRow(jobResult.getRowCount()), result)
+                    : Optional.empty();
+            return layout.isPresent() ? layout.get() : streamer.streamResult(result, file.format(), (_, _) -> {});
         } catch (IOException e) {
             throw SkyshardException.classify(e);
+        }
+    }
+
+    /** Reserves the memory of a download, which covers the footer. */
+    private Optional<ResultLayout> measureOnWorkers(ResultFile file, long firstRow, QueryResult result)
+            throws IOException {
+        try (Closeable _ = streamer.reserveMemory(result, file.format())) {
+            return ParquetLayouts.measureOnWorkers(jobService, file.jobId(), firstRow, result);
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            LOG.info("the workers cannot measure {}: {}", file.getKey(), e.getMessage());
+            return Optional.empty();
         }
     }
 

@@ -102,7 +102,8 @@ public final class ResultSender {
     private long sendInChunks(HttpCall call, ResultFile file, QueryResult result) throws IOException {
         ResultLayout layout = streamer.streamResult(result, file.format(), new ResultStreamer.Output() {
             private long writeNanos;
-            private boolean prefetched;
+            // The workers measure a Parquet file quickly enough on demand.
+            private boolean prefetched = file.format() == ResultFormat.PARQUET;
 
             @Override
             public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {

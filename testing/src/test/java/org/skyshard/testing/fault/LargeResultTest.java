@@ -7,7 +7,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +21,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
@@ -156,6 +165,36 @@ class LargeResultTest {
         assertThat(parts)
                 .isNotEmpty()
                 .allMatch(part -> part.toString().endsWith("-of-0000" + parts.size() + ".parquet"));
+    }
+
+    /** The range comes first, and from another coordinator, so the workers must have measured the bytes of the download. */
+    @ParameterizedTest
+    @ValueSource(strings = {"result?FORMAT=parquet", "parts/part-00002-of-00002.parquet"})
+    void servesTheFirstRangeOfAParquetFileOfSeveralSections(String name) throws Exception {
+        String flags = IntStream.range(0, 28)
+                .mapToObj(bit -> ", MOD(d.detection_id, %d) = 0 AS f%d".formatted(bit + 2, bit))
+                .collect(Collectors.joining());
+        String sql = EXTRACTION
+                .replace("TOP 80", "TOP 25")
+                .replace("d.mjd", "d.psf_flux, d.band, CAST(d.object_id AS VARCHAR) AS label" + flags);
+        String path = "/tap/async/"
+                + client.waitForJob(client.submitJob(new TapQuery(sql, "csv")))
+                        .checkCompleted()
+                        .id() + "/results/" + name;
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpResponse<byte[]> range = http.send(
+                    HttpRequest.newBuilder(URI.create(cluster.getUrl(1) + path))
+                            .header("Range", "bytes=1-")
+                            .build(),
+                    HttpResponse.BodyHandlers.ofByteArray());
+            assertThat(range.statusCode()).isEqualTo(206);
+            try (InputStream expected = client.openStream(path)) {
+                expected.skipNBytes(1);
+                assertThat(Arrays.mismatch(range.body(), expected.readAllBytes()))
+                        .isEqualTo(-1);
+            }
+        }
+        assertThat(client.getText("/admin/counters")).containsPattern("\"measured_sections\" ?: ?[1-9]");
     }
 
     @Test

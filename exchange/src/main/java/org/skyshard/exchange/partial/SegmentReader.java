@@ -1,42 +1,55 @@
-package org.skyshard.tap.format;
+package org.skyshard.exchange.partial;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.common.vector.Vectors;
 
 /** Groups a result's batches into segments, and checks the row count that the headers have announced. For one thread. */
-final class SegmentReader {
+public final class SegmentReader {
     /** The heap of a vector apart from its values, which dominates in batches of a few rows. */
     private static final int VECTOR_OVERHEAD_BYTES = 32;
 
-    record Segment(List<Batch> batches, boolean last) {}
+    public record Segment(List<Batch> batches, boolean last) {}
 
     private final BatchSource source;
     private final long expectedRowCount;
     private final long segmentBytes;
+    private final long firstRow;
+    private final long sectionRowCount;
     private long rowCount;
+    private @Nullable Batch remainder;
 
-    SegmentReader(BatchSource source, long expectedRowCount, long segmentBytes) {
+    /**
+     * A file's rows are divided into sections, which no segment spans. Each section can therefore be encoded by itself.
+     *
+     * @param firstRow the index in the file of the source's first row
+     */
+    public SegmentReader(
+            BatchSource source, long firstRow, long expectedRowCount, long segmentBytes, long sectionRowCount) {
+        this.firstRow = firstRow;
+        this.sectionRowCount = sectionRowCount;
         this.source = source;
         this.expectedRowCount = expectedRowCount;
         this.segmentBytes = segmentBytes;
     }
 
     /** Returns the rows of all segments so far. */
-    long getRowCount() {
+    public long getRowCount() {
         return rowCount;
     }
 
     /** Reads until the segment has its size, in which each value counts as 4 bytes at least. */
-    Segment readSegment() {
+    public Segment readSegment() {
         List<Batch> batches = new ArrayList<>();
         for (long byteCount = 0; byteCount < segmentBytes; ) {
-            Batch batch = source.readBatch();
+            Batch batch = readWithinSection();
             rowCount += batch == null ? 0 : batch.rowCount();
             if (batch == null ? rowCount != expectedRowCount : rowCount > expectedRowCount) {
                 throw new SkyshardException(
@@ -51,8 +64,23 @@ final class SegmentReader {
                                     (long) Float.BYTES * batch.rowCount(),
                                     Vectors.getByteSize(column, batch.rowCount()));
                 }
+                if ((firstRow + rowCount) % sectionRowCount == 0) {
+                    break;
+                }
             }
         }
         return new Segment(batches, false);
+    }
+
+    private @Nullable Batch readWithinSection() {
+        Batch batch = remainder == null ? source.readBatch() : remainder;
+        remainder = null;
+        long remainingRowCount = sectionRowCount - (firstRow + rowCount) % sectionRowCount;
+        if (batch == null || batch.rowCount() <= remainingRowCount) {
+            return batch;
+        }
+        remainder =
+                RowRangeSource.sliceBatch(batch, (int) remainingRowCount, batch.rowCount() - (int) remainingRowCount);
+        return RowRangeSource.sliceBatch(batch, 0, (int) remainingRowCount);
     }
 }
