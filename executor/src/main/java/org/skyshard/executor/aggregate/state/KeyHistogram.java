@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate.state;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -61,6 +62,7 @@ public final class KeyHistogram {
     /** Counts {@code keys[start, end)} in a bounded histogram, and returns the change of {@link #getRetainedBytes}. */
     public long addKeys(long[] keys, int start, int end) {
         long previousBytes = getRetainedBytes();
+        boolean hasLookedAhead = false;
         Prefetch.loadArray(recentCounts, end - start);
         if (pageCache != null) {
             Prefetch.loadArray(pageCache, end - start);
@@ -75,6 +77,10 @@ public final class KeyHistogram {
             }
             i = addCachedKeys(keys, i, end, pageCache);
             if (i < end) {
+                if (pages.size() == pageLimit && !hasLookedAhead) {
+                    hasLookedAhead = true;
+                    fitShift(keys, i, end);
+                }
                 addKey(keys[i], 1);
                 cachePage(keys[i] >> shift >> pageBits);
             }
@@ -154,6 +160,30 @@ public final class KeyHistogram {
             }
         }
         return end;
+    }
+
+    /** Raises the shift at once to what {@code keys[start, end)} will need, since each increase moves all counts. */
+    private void fitShift(long[] keys, int start, int end) {
+        int pageShift = shift + pageBits;
+        long[] numbers = LongStream.concat(
+                        pages.keySet().longStream(),
+                        Arrays.stream(keys, start, end)
+                                .map(key -> key >> pageShift)
+                                .filter(page -> !pages.containsKey(page)))
+                .sorted()
+                .toArray();
+        // Two adjacent pages stay apart under any further shift below the bit length of their XOR.
+        int[] boundaryCounts = new int[Long.SIZE + 1];
+        for (int index = 1; index < numbers.length; index++) {
+            boundaryCounts[Long.SIZE - Long.numberOfLeadingZeros(numbers[index] ^ numbers[index - 1])]++;
+        }
+        int increase = 0;
+        for (int pageCount = numbers.length - boundaryCounts[0]; pageCount > pageLimit; ) {
+            pageCount -= boundaryCounts[++increase];
+        }
+        if (increase > 0) {
+            increaseShift(shift + increase);
+        }
     }
 
     private void flushRecentCounts() {
