@@ -23,7 +23,6 @@ public class AdaptiveView {
 
     private static final double CHEAP_CONJUNCT_NANOS = 0.65;
     private static final double GATHER_NANOS = 0.12;
-    private static final double COPY_NANOS = 2;
     private static final double MAXIMUM_FRACTION = 0.5;
 
     private final RowView view;
@@ -69,11 +68,6 @@ public class AdaptiveView {
         return false;
     }
 
-    /** Returns true if applying a conjunct to all rows costs more than copying its inputs for this fraction of them. */
-    final boolean isCostlierThanCopy(int conjunct, double fraction) {
-        return fraction * COPY_NANOS < view.conjuncts[conjunct].nanosPerRow;
-    }
-
     private boolean shouldCompact(int nextConjunct, Operator consumer) {
         if (view.getRowCount() < MINIMUM_ROW_COUNT) {
             return false;
@@ -85,9 +79,7 @@ public class AdaptiveView {
                     : estimateBreakEvenFraction(view.conjuncts.length);
         }
         double fraction = (double) view.getSelection().getCount() / view.getRowCount();
-        boolean endsDensePhase = nextConjunct == cheapConjunctCount
-                || (nextConjunct < cheapConjunctCount && isCostlierThanCopy(nextConjunct, fraction));
-        return (endsDensePhase && fraction < earlyFraction)
+        return (nextConjunct == cheapConjunctCount && fraction < earlyFraction)
                 || (nextConjunct == view.conjuncts.length && fraction < lateFraction);
     }
 

@@ -1,6 +1,7 @@
 package org.skyshard.executor.expression;
 
 import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.Selection;
@@ -11,6 +12,9 @@ public final class CoalescingView extends AdaptiveView {
 
     /** Bounds the memory of the buffer. */
     private static final int MAXIMUM_COLUMN_COUNT = 8;
+
+    /** The time to buffer one more column of a row, in the units of {@link Node#nanosPerRow}. */
+    private static final double COPY_NANOS = 2;
 
     private final ParentMapping mapping;
     private final int idColumn;
@@ -75,6 +79,7 @@ public final class CoalescingView extends AdaptiveView {
         double fraction = (double) count / view.getRowCount();
         return count <= ViewBuffer.CAPACITY / 2
                 && fraction <= MAXIMUM_FRACTION
-                && (nextConjunct == view.conjuncts.length || isCostlierThanCopy(nextConjunct, fraction));
+                && (nextConjunct == view.conjuncts.length
+                        || fraction * COPY_NANOS < view.conjuncts[nextConjunct].nanosPerRow);
     }
 }

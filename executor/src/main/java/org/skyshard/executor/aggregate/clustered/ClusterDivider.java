@@ -84,13 +84,17 @@ public final class ClusterDivider {
         int[] offsets = lease.takeInts(codes.selections().size() * clusterCount + 1);
         int[] segmentGroups = lease.takeInts(codes.selections().size() * clusterCount);
         int[] groupOffsets = lease.takeZeroInts(clusterCount + 1);
-        RowBatch.Runs clusterRuns = clusters.computeRuns(lease);
+        int[] clusterOffsets = lease.takeInts(clusterCount + 1);
         offsets[0] = 0;
+        clusterOffsets[0] = 0;
+        System.arraycopy(clusters.endRows(), 0, clusterOffsets, 1, clusterCount);
         int segmentCount = 0;
         for (int code = 0; code < codes.selections().size(); code++) {
             try (ArrayLease temporary = new ArrayLease()) {
                 SelectedRuns runs = SelectedRuns.findRuns(
-                        clusterRuns, codes.selections().get(code).getBitmap(), temporary);
+                        new RowBatch.Runs(clusterOffsets, clusterCount),
+                        codes.selections().get(code).getBitmap(),
+                        temporary);
                 System.arraycopy(runs.sourceIndexes(), 0, segmentGroups, segmentCount, runs.count());
                 runs.copyEnds(codeOffsets[code], offsets, segmentCount + 1);
                 segmentCount += runs.count();

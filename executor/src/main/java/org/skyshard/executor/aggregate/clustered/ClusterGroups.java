@@ -1,6 +1,5 @@
 package org.skyshard.executor.aggregate.clustered;
 
-import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -15,16 +14,9 @@ import org.skyshard.executor.operator.Selection;
  * @param starts the first position of each group, whose row is selected
  * @param ends the end of each group's positions
  * @param clusterGroups the groups of each cluster
- * @param clusters present if each group is a whole cluster
  */
 record ClusterGroups(
-        InputRows rows,
-        Grouping grouping,
-        int[] starts,
-        int[] ends,
-        int count,
-        RowBatch.Runs clusterGroups,
-        @Nullable Clusters clusters) {
+        InputRows rows, Grouping grouping, int[] starts, int[] ends, int count, RowBatch.Runs clusterGroups) {
     static ClusterGroups createFromClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         int count = clusters.getCount();
         InputRows rows = InputRows.createForRuns(batch);
@@ -33,7 +25,7 @@ record ClusterGroups(
         int[] ends = rows.isDense() ? clusters.endRows() : lease.copyInts(offsets, 1, count);
         int[] sequence = Indexes.getIdentity(count + 1);
         Grouping grouping = Grouping.createFromRuns(rows.getCount(), starts, ends, sequence, count);
-        return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count), clusters);
+        return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count));
     }
 
     static ClusterGroups createFromDivision(ClusterDivider.Division division, ArrayLease lease) {
@@ -50,8 +42,7 @@ record ClusterGroups(
                 starts,
                 ends,
                 segments.count(),
-                division.clusterGroups(),
-                null);
+                division.clusterGroups());
     }
 
     /** Returns the number of positions of the selected groups. */

@@ -1,17 +1,13 @@
 package org.skyshard.executor.aggregate.clustered;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
-import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
-import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.accumulator.ResultBatch;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
@@ -21,7 +17,6 @@ import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
-import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.plan.AggregateCall;
@@ -31,9 +26,6 @@ final class ClusteredResultBatch extends ResultBatch {
     /** Up to this share of the rows, listing those of the requested groups costs less than aggregating all. */
     private static final double MAXIMUM_SUBSET_FRACTION = 0.15;
 
-    /** Up to this share of the positions, compacting those that pass a FILTER costs less than masking the others. */
-    private static final double MAXIMUM_FILTERED_FRACTION = 0.4;
-
     private final AggregateLayout layout;
     private final int clusteredColumn;
     private final RunDeduplicator[] deduplicators;
@@ -41,12 +33,6 @@ final class ClusteredResultBatch extends ResultBatch {
     private final ClusterGroups groups;
     private final ArrayLease lease;
     private final Accumulator[] accumulators;
-
-    /** By FILTER column. */
-    private final Map<Integer, FilteredRuns> filteredRuns = new HashMap<>();
-
-    /** The rows that pass a FILTER, and the groups that have any. */
-    private record FilteredRuns(RowBatch batch, InputRows rows, Grouping grouping) {}
 
     /** {@code deduplicators} has an element for each DISTINCT state. */
     ClusteredResultBatch(
@@ -92,12 +78,6 @@ final class ClusteredResultBatch extends ResultBatch {
             if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }
-            FilteredRuns filtered = findFilteredRuns(definition);
-            if (filtered != null) {
-                accumulators[state] = definition.accumulateRows(
-                        filtered.batch(), filtered.rows(), filtered.grouping(), groups.count(), lease);
-                return computeColumn(index, rows);
-            }
             List<ColumnVector> arguments = definition.getArguments(input);
             long[] valid = definition.applyFilter(input, groups.rows(), lease);
             if (definition.isDistinct()) {
@@ -117,30 +97,6 @@ final class ClusteredResultBatch extends ResultBatch {
         RowBatch batch = new SubsetRowBatch(input, selectInputRows(rows, segments.getPositionCount()));
         return definition.aggregateSegments(
                 call, batch, InputRows.createFromList(rows, segments.getPositionCount()), segments, lease);
-    }
-
-    /** Returns null unless the state has a FILTER that few rows pass, and the groups are whole clusters. */
-    private @Nullable FilteredRuns findFilteredRuns(StateDefinition definition) {
-        AggregateCall call = definition.getCalls().getFirst();
-        Clusters clusters = groups.clusters();
-        if (!call.hasFilterColumn() || definition.isDistinct() || clusters == null) {
-            return null;
-        }
-        return filteredRuns.computeIfAbsent(call.getFilterColumn(), column -> {
-            long[] passes = ((BooleanColumn) input.getColumn(column)).values();
-            Selection rows = new RowSelection(lease).setIntersection(input.getSelection(), passes, input.getRowCount());
-            if (rows.getCount() == 0
-                    || rows.getCount()
-                            > MAXIMUM_FILTERED_FRACTION * groups.rows().getCount()) {
-                return null;
-            }
-            SelectedRuns runs = SelectedRuns.findRuns(clusters.computeRuns(lease), rows.getBitmap(), lease);
-            return new FilteredRuns(
-                    new SubsetRowBatch(input, rows),
-                    InputRows.createFromSelection(rows, input.getRowCount()),
-                    Grouping.createFromSegments(
-                            new Segments(runs.offsets(), runs.count()), runs.sourceIndexes(), lease));
-        });
     }
 
     private ColumnVector gatherKeys(int column, Selection rows) {

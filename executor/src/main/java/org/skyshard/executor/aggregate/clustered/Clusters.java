@@ -47,12 +47,4 @@ public record Clusters(Segments segments, int[] firstRows, int[] endRows) {
     public int getCount() {
         return segments.count();
     }
-
-    /** Returns adjacent ranges of rows from row 0 on, of which each has the selected rows of one cluster. */
-    RowBatch.Runs computeRuns(ArrayLease lease) {
-        int[] offsets = lease.takeInts(getCount() + 1);
-        offsets[0] = 0;
-        System.arraycopy(endRows, 0, offsets, 1, getCount());
-        return new RowBatch.Runs(offsets, getCount());
-    }
 }
