@@ -3,13 +3,14 @@ package org.skyshard.executor.aggregate.accumulator;
 import static org.skyshard.executor.aggregate.state.ExactSums.LIMB_MASK;
 
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.ValueKernels;
 import org.skyshard.executor.aggregate.state.ExactSums;
 import org.skyshard.executor.aggregate.state.SumKernels;
 import org.skyshard.executor.operator.ArrayLease;
 
 /** Adds digits run by run, as differences of prefix sums. */
 final class RunSumAdder extends SumAdder {
-    /** For each digit, sums modulo 2^64 whose difference at indexes r + 1 and r is the pending sum of run r. */
+    /** For each digit, its sums up to the end of each run of the block, after a zero. */
     private final long[][] prefixes = new long[3][];
 
     /** For each block, the range of runs that intersect it. */
@@ -18,19 +19,11 @@ final class RunSumAdder extends SumAdder {
     private final int[] endRuns;
     private final long[] parts;
 
-    // The consecutive blocks whose sums are in the prefixes. Adding those of many blocks at once makes the loops
-    // longer.
-    private int pendingDigitCount;
-    private int pendingExponent;
-    private int pendingFirstRun;
-    private int pendingEndRun;
-    private int pendingEnd;
-
     RunSumAdder(Grouping grouping, ArrayLease lease) {
         super(grouping, !grouping.hasShortRuns(), lease);
         firstRuns = new int[Math.ceilDiv(grouping.getCount(), BLOCK_LENGTH)];
         endRuns = new int[firstRuns.length];
-
+        int largestRunCount = 0;
         for (int block = 0, end = 0, first = 0; block < firstRuns.length; block++) {
             // Long runs are disjoint, so only the last one can continue in the next block.
             first = grouping.hasShortRuns() ? first : Math.max(0, end - 1);
@@ -40,95 +33,65 @@ final class RunSumAdder extends SumAdder {
                     grouping.getRunStarts(), end, grouping.getRunCount(), (block + 1) * BLOCK_LENGTH - 1);
             firstRuns[block] = first;
             endRuns[block] = end;
+            largestRunCount = Math.max(largestRunCount, end - first);
         }
-        parts = lease.takeLongs(grouping.hasShortRuns() ? 0 : grouping.getRunCount());
+        parts = lease.takeLongs(largestRunCount);
         for (int index = 0; index < prefixes.length; index++) {
-            prefixes[index] = lease.takeLongs(grouping.hasShortRuns() ? 0 : grouping.getRunCount());
+            prefixes[index] = lease.takeLongs(largestRunCount);
         }
     }
 
     @Override
     void addDigits(int digitCount, int exponent, int highBitCount, ExactSums sums) {
         int firstRun = firstRuns[blockStart / BLOCK_LENGTH];
-        int endRun = endRuns[blockStart / BLOCK_LENGTH];
-        if (firstRun == endRun) {
-            return;
-        }
+        int runCount = endRuns[blockStart / BLOCK_LENGTH] - firstRun;
+        int limbIndex = sums.getLimbIndex(exponent);
         if (grouping.hasShortRuns()) {
             for (int index = 0; index < digitCount; index++) {
-                addShortRuns(digits[index], firstRun, endRun, sums.getLimbIndex(exponent) - index, sums);
+                addShortRuns(digits[index], firstRun, firstRun + runCount, limbIndex - index, sums);
             }
             return;
-        }
-        // A run's pending sum covers at most two blocks, and so stays within 2^61.
-        if (digitCount != pendingDigitCount
-                || exponent != pendingExponent
-                || blockStart != pendingEnd
-                || firstRun > pendingEndRun
-                || grouping.getRunStarts()[firstRun] < blockStart - BLOCK_LENGTH) {
-            flushDigits(sums);
-            pendingDigitCount = digitCount;
-            pendingExponent = exponent;
-            pendingFirstRun = firstRun;
-            pendingEndRun = firstRun;
-            for (int index = 0; index < digitCount; index++) {
-                prefixes[index][firstRun] = 0;
-            }
         }
         for (int index = 0; index < digitCount; index++) {
             SumKernels.sumPrefixes(
-                    digits[index],
-                    grouping.getRunEnds(),
-                    firstRun,
-                    endRun,
-                    blockStart,
-                    blockLength,
-                    prefixes[index][pendingEndRun],
-                    prefixes[index]);
+                    digits[index], grouping.getRunEnds(), firstRun, runCount, blockStart, blockLength, prefixes[index]);
         }
-        pendingEndRun = endRun;
-        pendingEnd = blockStart + blockLength;
-    }
+        int shift = exponent - sums.getLimbExponent(limbIndex);
+        if (shift == 0) {
+            for (int index = 0; index < digitCount; index++) {
+                addDifferences(prefixes[index], firstRun, runCount, limbIndex - index, sums);
+            }
+            return;
+        }
+        // Each limb receives the high bits of one digit's sums and the low bits of the previous one's.
 
-    @Override
-    void flushDigits(ExactSums sums) {
-        int digitCount = pendingDigitCount;
-        pendingDigitCount = 0;
-        int limbIndex = sums.getLimbIndex(pendingExponent);
-        int shift = pendingExponent - sums.getLimbExponent(limbIndex);
-        // Each limb receives the low bits of one digit's sums and, if they are shifted, the high bits of the next
-        // one's.
-        for (int index = shift == 0 || digitCount == 0 ? 0 : -1; index < digitCount; index++) {
-            long upperMask = shift == 0 ? -1 : index < 0 ? 0 : LIMB_MASK;
-            long lowerMask = shift == 0 || index == digitCount - 1 ? 0 : -1;
+        for (int index = 0; index <= digitCount; index++) {
             SumKernels.joinParts(
-                    prefixes[Math.max(index, 0)],
-                    upperMask,
-                    prefixes[Math.min(index + 1, digitCount - 1)],
-                    lowerMask,
+                    prefixes[Math.max(index - 1, 0)],
+                    index == 0 ? 0 : LIMB_MASK,
+                    prefixes[Math.min(index, digitCount - 1)],
+                    index == digitCount ? 0 : -1,
                     shift,
-                    pendingFirstRun,
-                    pendingEndRun,
+                    runCount + 1,
                     parts);
-            addParts(limbIndex - index, sums);
+            addDifferences(parts, firstRun, runCount, limbIndex + 1 - index, sums);
         }
     }
 
-    private void addParts(int limbIndex, ExactSums sums) {
+    private void addDifferences(long[] runPrefixes, int firstRun, int runCount, int limbIndex, ExactSums sums) {
         int[] groups = grouping.getRunGroups();
         long[] limb = sums.getLimb(limbIndex);
         long carryBits = 0;
-        if (Indexes.isIdentity(groups)) {
-            for (int run = pendingFirstRun, end = pendingEndRun; run < end; run++) {
-                carryBits |= ExactSums.addWithoutCarry(limb, run, parts[run]);
-            }
+        if (Indexes.isIdentity(groups) && firstRun + runCount + ValueKernels.LANES <= limb.length) {
+            carryBits = SumKernels.addDifferences(runPrefixes, runCount, limb, firstRun);
         } else {
-            for (int run = pendingFirstRun, end = pendingEndRun; run < end; run++) {
-                carryBits |= ExactSums.addWithoutCarry(limb, groups[run], parts[run]);
+            for (int run = 0; run < runCount; run++) {
+                carryBits |= ExactSums.addWithoutCarry(
+                        limb, groups[firstRun + run], runPrefixes[run + 1] - runPrefixes[run]);
             }
         }
         if (ExactSums.needsCarry(carryBits)) {
-            sums.propagateCarries(limbIndex, groups, pendingFirstRun, pendingEndRun);
+            sums.propagateCarries(limbIndex, groups, firstRun, firstRun + runCount);
         }
     }
 

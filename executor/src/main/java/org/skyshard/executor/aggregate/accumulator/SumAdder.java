@@ -55,9 +55,6 @@ abstract sealed class SumAdder permits RowSumAdder, RunSumAdder {
      */
     abstract void addDigits(int digitCount, int exponent, int highBitCount, ExactSums sums);
 
-    /** Completes the calls of {@link #addDigits} for these sums. */
-    void flushDigits(ExactSums sums) {}
-
     final void addValues(Addends addends, ExactSums sums) {
         if (!Double.isFinite(addends.bound())) {
             grouping.visitPositions((group, position) -> sums.addProduct(group, addends.getValue(position), 1));
@@ -72,7 +69,6 @@ abstract sealed class SumAdder permits RowSumAdder, RunSumAdder {
                 addTerms(terms, 0, addends.bound(), addends.unitExponent(), sums);
             }
         }
-        flushDigits(sums);
     }
 
     @SuppressWarnings("ReferenceEquality") // A square has the same object as both factors.
@@ -103,7 +99,6 @@ abstract sealed class SumAdder permits RowSumAdder, RunSumAdder {
                 addWideProducts(first, second, start, bound, unitExponent, sums);
             }
         }
-        flushDigits(sums);
     }
 
     /** The products are multiples of 2^unitExponent, of magnitude at most {@code bound}. */

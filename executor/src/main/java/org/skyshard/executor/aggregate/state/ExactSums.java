@@ -14,7 +14,7 @@ import org.skyshard.executor.operator.ArrayLease;
 public final class ExactSums {
     public static final int LIMB_BITS = 50;
     public static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
-    private static final long CARRY_THRESHOLD = 1L << 61;
+    static final long CARRY_THRESHOLD = 1L << 61;
 
     /** Centers one limb on the most common magnitudes, 2^-25 to 2^25. */
     private static final int VALUE_ORIGIN = -25;

@@ -5,6 +5,7 @@ import static org.skyshard.executor.aggregate.input.ValueKernels.LANES;
 import static org.skyshard.executor.aggregate.input.ValueKernels.LONGS;
 import static org.skyshard.executor.aggregate.state.ExactSums.LIMB_BITS;
 
+import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -20,6 +21,10 @@ import org.skyshard.executor.operator.ArrayLease;
 public final class SumKernels {
     public static final int PRODUCT_REMAINS = 1;
     public static final int ERROR_REMAINS = 2;
+
+    /** The vector at index k has all bits set, except in its last k lanes. */
+    private static final long[] TAIL_MASKS =
+            LongStream.range(0, 2L * LANES).map(index -> index < LANES ? -1 : 0).toArray();
 
     private SumKernels() {}
 
@@ -194,48 +199,47 @@ public final class SumKernels {
     }
 
     /**
-     * For each run in [firstRun, endRun), sets {@code prefixes[run + 1]} to {@code base} plus the digits before its end, given
-     * their running sums. The digits are those of {@code length} positions from {@code start} on.
+     * Writes the sum of the digits before each of {@code ends[first, first + count)}, given their running sums, from index 1
+     * on. The digits are those of {@code length} positions from {@code start} on, which only the last end may exceed.
      */
     public static void sumPrefixes(
-            long[] runningSums,
-            int[] ends,
-            int firstRun,
-            int endRun,
-            int start,
-            int length,
-            long base,
-            long[] prefixes) {
-        for (int run = firstRun; run < endRun; run++) {
-            prefixes[run + 1] = base
-                    + LongVector.fromArray(LONGS, runningSums, Math.min(ends[run] - start, length))
-                            .reduceLanes(VectorOperators.ADD);
+            long[] runningSums, int[] ends, int first, int count, int start, int length, long[] prefixes) {
+        prefixes[0] = 0;
+        for (int i = 0; i < count; i++) {
+            prefixes[i + 1] = LongVector.fromArray(LONGS, runningSums, Math.min(ends[first + i] - start, length))
+                    .reduceLanes(VectorOperators.ADD);
         }
     }
 
-    /** Writes each run's bits of one limb, given the prefixes of two digits that are shifted left. The masks apply after shifting. */
+    /** Writes the bits of one limb, from those of two digits that are shifted left. The masks apply after shifting. */
     public static void joinParts(
-            long[] upper,
-            long upperMask,
-            long[] lower,
-            long lowerMask,
-            int shift,
-            int firstRun,
-            int endRun,
-            long[] parts) {
-        for (int run = firstRun; run < endRun; run += LANES) {
-            loadDifferences(upper, run)
+            long[] upper, long upperMask, long[] lower, long lowerMask, int shift, int count, long[] parts) {
+        for (int i = 0; i < count; i += LANES) {
+            LongVector.fromArray(LONGS, upper, i)
                     .lanewise(VectorOperators.LSHL, shift)
                     .and(upperMask)
-                    .add(loadDifferences(lower, run)
+                    .add(LongVector.fromArray(LONGS, lower, i)
                             .lanewise(VectorOperators.ASHR, LIMB_BITS - shift)
                             .and(lowerMask))
-                    .intoArray(parts, run);
+                    .intoArray(parts, i);
         }
     }
 
-    private static LongVector loadDifferences(long[] prefixes, int index) {
-        return LongVector.fromArray(LONGS, prefixes, index + 1).sub(LongVector.fromArray(LONGS, prefixes, index));
+    /**
+     * Adds {@code prefixes[i + 1] - prefixes[i]} to {@code limb[firstGroup + i]} for each i below {@code count}, and returns
+     * bits for {@link ExactSums#needsCarry}. Both arrays need one vector to spare.
+     */
+    public static long addDifferences(long[] prefixes, int count, long[] limb, int firstGroup) {
+        LongVector carryBits = LongVector.zero(LONGS);
+        for (int i = 0; i < count; i += LANES) {
+            LongVector sum = LongVector.fromArray(LONGS, prefixes, i + 1)
+                    .sub(LongVector.fromArray(LONGS, prefixes, i))
+                    .and(LongVector.fromArray(LONGS, TAIL_MASKS, Math.max(0, i + LANES - count)))
+                    .add(LongVector.fromArray(LONGS, limb, firstGroup + i));
+            sum.intoArray(limb, firstGroup + i);
+            carryBits = carryBits.or(sum.add(ExactSums.CARRY_THRESHOLD));
+        }
+        return carryBits.reduceLanes(VectorOperators.OR);
     }
 
     /** Returns 64 bits, of which bit i is set if digit {@code start + i} is not zero. */
