@@ -25,8 +25,8 @@ from duckdb_peer import DuckDbPeer
 from launcher import run_benchmark
 from peer_timing import PeerTimer
 from peers import Peer
-from run_files import (CLASSES, MIX, Catalog, Record, add_common_arguments, connect_duckdb, find_catalog, find_difference,
-                       list_result_files, read_records, spell_files)
+from run_files import (CLASSES, MIX, TIMED_CLASSES, Catalog, Record, add_common_arguments, connect_duckdb, find_catalog,
+                       find_difference, list_result_files, read_records, spell_files)
 from trino_peer import TrinoPeer
 from verify_answers import check_scan, create_views
 
@@ -56,7 +56,7 @@ def time_skyshard(arguments: argparse.Namespace) -> Record:
             lone_seconds.setdefault(template, []).append(seconds)
         runs.append({MIX: report["scan_seconds"]} | {
             name: run_list(list_index, name, classes=name, alone="none", warmup=80 if name in ("object", "neighbor") else 16)
-            ["scan_seconds"] for name in CLASSES})
+            ["scan_seconds"] for name in TIMED_CLASSES})
     return {"runs": runs, "lone_seconds": lone_seconds}
 
 

@@ -7,7 +7,7 @@ import math
 from pathlib import Path
 from statistics import median
 
-from run_files import CLASSES, MIX, Record
+from run_files import CLASSES, MIX, TIMED_CLASSES, Record
 
 
 def list_seconds(engine: Record, class_name: str, is_peer: bool) -> list[float]:
@@ -30,7 +30,7 @@ def print_row(title: str, engines: list[list[float]]) -> None:
 def print_classes(comparison: Record) -> None:
     engines: Record = comparison["engines"]
     print(f"{'seconds':16}" + "".join(f"{name:>23}" for name in engines) + f"{'ratio':>7}")
-    for class_name in (*CLASSES, MIX):
+    for class_name in (*TIMED_CLASSES, MIX):
         print_row(class_name, [list_seconds(engine, class_name, name != "skyshard") for name, engine in engines.items()])
     for class_name in CLASSES:
         templates = [template for template, each in comparison["classes"].items() if each == class_name]

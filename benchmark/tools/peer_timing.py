@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from peers import Peer, PeerError
-from run_files import CLASSES, MIX, Record, select_one_per_template
+from run_files import CLASSES, MIX, TIMED_CLASSES, Record, select_one_per_template
 
 
 class PeerTimer:
@@ -24,8 +24,8 @@ class PeerTimer:
         variant_trials = {scan["template"]: self.time_variants(scan) for scan in select_one_per_template(tuning_list)}
         self.variants = {template: min(trials, key=trials.__getitem__) for template, trials in variant_trials.items()}
         trials = {name: {level: self.time_class(tuning_list, name, level) for level in self.arguments.concurrency}
-                  for name in CLASSES}
-        levels = {name: min(trials[name], key=trials[name].__getitem__) for name in CLASSES}
+                  for name in TIMED_CLASSES}
+        levels = {name: min(trials[name], key=trials[name].__getitem__) for name in TIMED_CLASSES}
         if not self.arguments.no_mix:
             level = min(self.arguments.concurrency, key=lambda each: sum(trials[name][each] for name in CLASSES))
             trials[MIX] = {level: self.time_class(tuning_list, MIX, level)}
@@ -58,7 +58,7 @@ class PeerTimer:
         return trials
 
     def time_class(self, scans: list[Record], class_name: str, concurrency: int) -> float:
-        seconds = self.time_scans([scan for scan in scans if class_name in (MIX, scan["class_name"])], concurrency)
+        seconds = self.time_scans([scan for scan in scans if class_name in (MIX, *scan["selecting_classes"])], concurrency)
         print(f"{class_name} at concurrency {concurrency}: {seconds:.2f} s", file=sys.stderr, flush=True)
         return seconds
 

@@ -11,6 +11,8 @@ import duckdb
 
 TABLES = ("object", "detection", "visit")
 CLASSES = ("object", "detection", "join", "neighbor")
+# Joins with visit belong to "join" too.
+TIMED_CLASSES = (*CLASSES, "visit_join")
 MIX = "mix"
 FLOATING_POINT_TYPES = ("FLOAT", "DOUBLE")
 Record = dict[str, Any]

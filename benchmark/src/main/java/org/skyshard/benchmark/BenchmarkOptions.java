@@ -2,6 +2,7 @@ package org.skyshard.benchmark;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -58,7 +59,7 @@ public record BenchmarkOptions(
         classes = Set.copyOf(classes);
         List<String> known = Stream.of(QueryGroup.values())
                 .filter(group -> group.getWeight() > 0)
-                .map(QueryGroup::getClassName)
+                .flatMap(group -> group.getSelectingClassNames().stream())
                 .distinct()
                 .toList();
         for (String name : classes) {
@@ -79,7 +80,7 @@ public record BenchmarkOptions(
     /** Returns the selected ones of the scan groups or of the interactive groups. */
     List<QueryGroup> selectGroups(List<QueryGroup> groups) {
         List<QueryGroup> selected = groups.stream()
-                .filter(group -> classes.contains(group.getClassName()))
+                .filter(group -> !Collections.disjoint(classes, group.getSelectingClassNames()))
                 .toList();
         return selected.isEmpty() ? groups : selected;
     }

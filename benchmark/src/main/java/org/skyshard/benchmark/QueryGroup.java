@@ -50,6 +50,11 @@ enum QueryGroup {
         return scanClass.isEmpty() ? name().toLowerCase(Locale.ROOT) : scanClass;
     }
 
+    /** Returns the classes that select the group. Joins with {@code visit} are also a class of their own. */
+    List<String> getSelectingClassNames() {
+        return this == VISIT_JOIN ? List.of(scanClass, "visit_join") : List.of(getClassName());
+    }
+
     int getWeight() {
         return weight;
     }

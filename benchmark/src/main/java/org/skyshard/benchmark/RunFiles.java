@@ -19,7 +19,14 @@ record RunFiles(Path directory) {
     static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
-    private record SavedScan(int index, String template, String className, String sql, double seconds, long rowCount) {}
+    private record SavedScan(
+            int index,
+            String template,
+            String className,
+            List<String> selectingClasses,
+            String sql,
+            double seconds,
+            long rowCount) {}
 
     private record SavedAnswer(
             String template, String sql, List<Long> ids, List<Double> region, List<List<@Nullable String>> rows) {}
@@ -52,6 +59,7 @@ record RunFiles(Path directory) {
                                 each.scan().index(),
                                 each.scan().template(),
                                 each.scan().className(),
+                                each.scan().group().getSelectingClassNames(),
                                 each.scan().sql(),
                                 each.seconds(),
                                 each.rowCount()))

@@ -10,7 +10,11 @@ import java.util.Random;
 import org.skyshard.benchmark.BenchmarkOptions.TemplateSet;
 
 /** One query of the scan list. */
-record Scan(int index, String template, String className, String sql) {
+record Scan(int index, String template, QueryGroup group, String sql) {
+    String className() {
+        return group.getClassName();
+    }
+
     /**
      * Returns a shuffled list in which every 80 scans have the same mix. The count of each template depends only on the
      * list's length, so seeds differ only in constants and order.
@@ -42,6 +46,6 @@ record Scan(int index, String template, String className, String sql) {
 
     static Scan renderScan(int index, QueryTemplate template, ColumnVariants variants, Random random) {
         String sql = variants.drawColumns(TemplateRenderer.renderSql(template.sql(), Map.of(), random), random);
-        return new Scan(index, template.name(), template.group().getClassName(), sql);
+        return new Scan(index, template.name(), template.group(), sql);
     }
 }

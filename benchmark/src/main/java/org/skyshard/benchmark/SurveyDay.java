@@ -122,12 +122,10 @@ public final class SurveyDay {
             long seed,
             Path results)
             throws IOException, InterruptedException {
-        List<String> classes = options.selectGroups(QueryGroup.getScanGroups()).stream()
-                .map(QueryGroup::getClassName)
-                .toList();
+        List<QueryGroup> groups = options.selectGroups(QueryGroup.getScanGroups());
         List<Scan> scans =
                 Scan.generateList(scanCount, options.templates(), options.extractions(), variants, seed).stream()
-                        .filter(scan -> classes.contains(scan.className()))
+                        .filter(scan -> groups.contains(scan.group()))
                         .toList();
         progress.accept(name);
         InteractiveLoad load = sample == null

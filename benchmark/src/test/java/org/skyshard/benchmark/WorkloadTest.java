@@ -133,8 +133,8 @@ class WorkloadTest {
             double latency = index == 0 ? Double.POSITIVE_INFINITY : index >= 3000 && index < 3020 ? 2500 : 5;
             timings.add(new Timing(index < 100 ? QueryGroup.CONE : QueryGroup.ID_ROW, index / 100.0, latency));
         }
-        Scan first = new Scan(0, "histogram", "object", "");
-        Scan second = new Scan(1, "histogram", "object", "");
+        Scan first = new Scan(0, "histogram", QueryGroup.OBJECT, "");
+        Scan second = new Scan(1, "histogram", QueryGroup.OBJECT, "");
         RunStatistics statistics = new RunStatistics(
                 List.of(new Completion(first, 10, 1, 0), new Completion(second, 100, 1, 0)),
                 List.of(new Completion(first, 2, 1, 0)),

@@ -64,7 +64,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
             paramLabel = "CLASS",
             split = ",",
             description =
-                    "Run only these scans of the list (object, detection, join, neighbor) or only these interactive"
+                    "Run only these scans of the list (object, detection, join, visit_join, neighbor) or only these"
+                            + " interactive"
                             + " queries (id_row, id_list, id_light_curve, cone, polygon, region_join, replicated).")
     private List<String> classes = new ArrayList<>();
 
