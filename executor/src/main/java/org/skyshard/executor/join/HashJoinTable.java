@@ -5,11 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.hash.GroupTable;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.IntervalOverlap;
 import org.skyshard.plan.Join;
@@ -194,7 +198,7 @@ final class HashJoinTable implements JoinTable {
                 for (int run = runs.count - 1; run >= 0; run--) {
                     Arrays.fill(groupIds, runs.offsets[run], runs.offsets[run + 1], groupIds[run]);
                 }
-            } else {
+            } else if (!findByRunAndCode(keys, selectedRows, count)) {
                 lookup.findRows(keys, selectedRows, count, groupIds);
             }
             for (int columnIndex : nullRejectingColumns) {
@@ -213,6 +217,48 @@ final class HashJoinTable implements JoinTable {
                 foundCount += ~group >>> 31;
             }
             return foundCount;
+        }
+
+        /**
+         * For a parent ID and a string with few values, looks up each combination once instead of each row. Returns false for
+         * other keys, and if the combinations are too many.
+         */
+        private boolean findByRunAndCode(List<ColumnVector> keys, int[] selectedRows, int count) {
+            if (!definition.node().getJoin().getParentKey()
+                    || keys.size() != 2
+                    || !(keys.getFirst() instanceof LongColumn ids)
+                    || !(keys.getLast() instanceof BytesColumn(int[] codes, BytesDictionary dictionary))) {
+                return false;
+            }
+            runs.findRuns(ids, selectedRows, count);
+            int codeCount = dictionary.size() + 1;
+            if ((long) runs.count * codeCount > count / 2) {
+                return false;
+            }
+            int pairCount = runs.count * codeCount;
+            try (ArrayLease lease = new ArrayLease()) {
+                int[] pairRows = lease.takeInts(pairCount);
+                int[] pairCodes = lease.takeInts(pairCount);
+                for (int run = 0, pair = 0; run < runs.count; run++) {
+                    for (int code = BytesColumn.NULL_CODE; code < dictionary.size(); code++, pair++) {
+                        pairRows[pair] = runs.firstRows[run];
+                        pairCodes[pair] = code;
+                    }
+                }
+                int[] pairGroups = lease.takeInts(pairCount);
+                lookup.findRows(
+                        List.of(lease.gatherColumn(ids, pairRows, pairCount), new BytesColumn(pairCodes, dictionary)),
+                        RowSelection.getIdentity(pairCount),
+                        pairCount,
+                        pairGroups);
+                for (int run = 0; run < runs.count; run++) {
+                    int pairOfCodeZero = run * codeCount - BytesColumn.NULL_CODE;
+                    for (int i = runs.offsets[run], end = runs.offsets[run + 1]; i < end; i++) {
+                        groupIds[i] = pairGroups[pairOfCodeZero + codes[selectedRows[i]]];
+                    }
+                }
+            }
+            return true;
         }
     }
 }

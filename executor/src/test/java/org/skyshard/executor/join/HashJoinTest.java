@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.spill.SpillTestContext;
 import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.Join;
@@ -73,6 +78,50 @@ class HashJoinTest {
             spilledCount += context.spillFiles.isEmpty() ? 0 : 1;
         }
         assertThat(spilledCount).isGreaterThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void matchesNestedLoopsForLongRunsOfAParentIdAndAString(boolean nullsEqual) {
+        Random random = new Random(2);
+        List<DataType> types = List.of(DataType.BIGINT, DataType.VARCHAR);
+        List<String> bands = Arrays.asList("g", "r", "i", null);
+        Join join = Join.newBuilder()
+                .setType(JoinType.LEFT)
+                .setParentKey(true)
+                .addAllLeftKeys(List.of(0, 1))
+                .addAllRightKeys(List.of(0, 1))
+                .addAllNullsEqual(List.of(false, nullsEqual))
+                .build();
+        List<DataType> outputTypes = JoinReference.getOutputTypes(JoinType.LEFT, types);
+        PlanNode node = TestRows.createNode(outputTypes)
+                .addInputs(TestRows.createNode(types))
+                .addInputs(TestRows.createNode(types))
+                .setJoin(join)
+                .build();
+        TestRows.Collector collector = new TestRows.Collector(outputTypes);
+        List<List<Object>> left = LongStream.range(0, 3000)
+                .mapToObj(row -> Arrays.<Object>asList(row / 100, bands.get(random.nextInt(4))))
+                .toList();
+        List<List<Object>> right =
+                left.stream().filter(_ -> random.nextInt(30) == 0).toList();
+
+        try (JoinBuild build = JoinBuild.create(node, new SpillTestContext(directory, 1 << 30));
+                Operator probe = build.createProbe(collector)) {
+            TestRows.pushRows(random, types, right, build);
+            build.finishUnit();
+            probe.consume(new PlainRowBatch(Batches.fromRows(types, left)));
+            probe.finishUnit();
+        }
+
+        JoinReference.verifyJoin(
+                "runs of 100 rows",
+                JoinType.LEFT,
+                types.size(),
+                left,
+                right,
+                (first, second) -> isMatch(join, first, second),
+                collector.takeRows());
     }
 
     @Test
