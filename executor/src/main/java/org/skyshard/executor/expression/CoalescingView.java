@@ -16,6 +16,15 @@ public final class CoalescingView extends AdaptiveView {
     /** The time to buffer one more column of a row, in the units of {@link Node#nanosPerRow}. */
     private static final double COPY_NANOS = 2;
 
+    /** The operators and states of fewer queries stay in the cache between batches. */
+    private static final int MINIMUM_VIEW_COUNT = 4;
+
+    /** Keeps the buffers of all scan threads within an eighth of the heap. */
+    private static final long MAXIMUM_VIEW_COUNT = Runtime.getRuntime().maxMemory()
+            / 8
+            / Runtime.getRuntime().availableProcessors()
+            / ((long) MAXIMUM_COLUMN_COUNT * ViewBuffer.CAPACITY * Long.BYTES);
+
     private final ParentMapping mapping;
     private final int idColumn;
     private final int inputColumnCount;
@@ -28,6 +37,11 @@ public final class CoalescingView extends AdaptiveView {
         this.mapping = mapping;
         this.idColumn = idColumn;
         this.inputColumnCount = inputColumnCount;
+    }
+
+    /** Returns true if coalescing pays, and its buffers fit, for this many views of one table. */
+    public static boolean shouldCoalesce(int viewCount) {
+        return viewCount >= MINIMUM_VIEW_COUNT && viewCount <= MAXIMUM_VIEW_COUNT;
     }
 
     /** Allows {@link #pushRows} to retain rows until {@link #flushRows}. The batches must have parents, all in one batch. */

@@ -36,9 +36,6 @@ final class ScanPass {
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
 
-    /** The operators and states of fewer queries stay in the cache between batches. */
-    private static final int MINIMUM_COALESCING_QUERY_COUNT = 4;
-
     private final int maximumBatchRowCount;
     private int batchRowCount;
 
@@ -211,7 +208,7 @@ final class ScanPass {
     }
 
     private static void beginCoalescing(TableScan child) {
-        if (child.consumers.size() >= MINIMUM_COALESCING_QUERY_COUNT) {
+        if (CoalescingView.shouldCoalesce(child.consumers.size())) {
             child.consumers.forEach(consumer -> ((CoalescingView) consumer.view()).beginCoalescing());
         }
     }
