@@ -14,8 +14,8 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
-import org.skyshard.executor.kernel.BlendKernels;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.BlendKernels;
 
 /**
  * Caches the group IDs of a table whose keys are small integers, whatever their type, or lie on a {@link KeyGrid}: bin numbers, rounded values, detectors, interned

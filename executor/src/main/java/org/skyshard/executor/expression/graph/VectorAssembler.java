@@ -13,9 +13,9 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.kernel.BlendKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.BlendKernels;
 import org.skyshard.executor.operator.Selection;
 
 /**

@@ -1,4 +1,4 @@
-package org.skyshard.executor.kernel;
+package org.skyshard.executor.operator;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
