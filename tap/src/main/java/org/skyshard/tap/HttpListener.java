@@ -1,5 +1,10 @@
 package org.skyshard.tap;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import javax.net.SocketFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -22,6 +27,7 @@ final class HttpListener implements AutoCloseable {
 
     private final Server server;
     private final ServerConnector connector;
+private final SocketFactory ownClientSockets;
 
     HttpListener(TapOptions options, TapConfiguration configuration, Handler handler) {
         QueuedThreadPool threadPool = new QueuedThreadPool(64, 4);
@@ -51,6 +57,8 @@ final class HttpListener implements AutoCloseable {
         server.setHandler(handler);
         try {
             server.start();
+// The context trusts the server's own certificate.
+ownClientSockets = tls == null ? SocketFactory.getDefault() : tls.getSslContext().getSocketFactory();
         } catch (Exception e) {
             close();
             throw new SkyshardException(
@@ -89,7 +97,14 @@ final class HttpListener implements AutoCloseable {
         }
     }
 
-    int getPort() {
+    /** Requests a public route from this server, on a new connection. */
+void requestOwnHealth() throws IOException {
+try (Socket socket = ownClientSockets.createSocket(connector.getHost(), getPort())) {
+socket.getOutputStream().write("GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+} }
+
+int getPort() {
         return connector.getLocalPort();
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.tap;
 
+import org.skyshard.tap.protocol.LookupWarmUp;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -49,7 +50,9 @@ import org.skyshard.tap.security.Authenticator;
 /** A coordinator's HTTP server: TAP, the console, monitoring and the operator routes. */
 public final class TapServer implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-    private final String url;
+    private final ResultStreamer streamer;
+private final LookupWarmUp warmUp;
+private final String url;
 
     /** Starts listening. */
     public TapServer(TapOptions options, TapBackend backend, List<Routes> additionalRoutes) {
@@ -60,10 +63,15 @@ public final class TapServer implements AutoCloseable {
             Authenticator authenticator = addResource(
                     new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous()));
             HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
-            Router router = createRouter(options, configuration, authenticator, backend);
+            streamer = addResource(new ResultStreamer(
+                                Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+                                new BufferBudget(configuration.getDownloadMemoryLimit()),
+                                configuration.getIdleTimeout().dividedBy(40)));
+Router router = createRouter(options, configuration, authenticator, backend);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
             HttpListener listener = addResource(new HttpListener(options, configuration, router));
-            url = (configuration.tls() == null ? "http://" : "https://")
+            warmUp = addResource(new LookupWarmUp(backend, streamer, listener::requestOwnHealth));
+url = (configuration.tls() == null ? "http://" : "https://")
                     + HostAndPort.fromParts(options.host(), listener.getPort());
         } catch (IOException | RuntimeException e) {
             close();
@@ -82,7 +90,7 @@ public final class TapServer implements AutoCloseable {
                         .findValue(NodeSettings.HTTP_CONFIGURATION)
                         .map(Path::of)
                         .orElse(null));
-        return new TapServer(
+        TapServer server = new TapServer(
                 options,
                 new ClusterBackend(
                         runtime.getMembership(),
@@ -92,6 +100,8 @@ public final class TapServer implements AutoCloseable {
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
                         new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
+if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) { server.warmUp.start(); }
+return server;
     }
 
     private Router createRouter(
@@ -109,10 +119,7 @@ public final class TapServer implements AutoCloseable {
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
                 new ResultSender(
-                        addResource(new ResultStreamer(
-                                Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-                                new BufferBudget(configuration.getDownloadMemoryLimit()),
-                                configuration.getIdleTimeout().dividedBy(40))),
+                        streamer,
                         backend.getJobService()),
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(

@@ -1,8 +1,11 @@
 package org.skyshard.cluster.metadata;
 
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -37,7 +40,14 @@ public final class QuorumFlags {
     /** Returns a new flag. It waits for every member, so that the flag stays readable after any of them fails. */
     public QuorumFlag createFlag() {
         QuorumFlag.Builder flag = QuorumFlag.newBuilder().setId(new SecureRandom().nextLong());
-        streamStates(flag.getId(), false).forEach(state -> flag.addIncarnations(state.getIncarnation()));
+        List<FlagState> states = streamStates(flag.getId(), false).toList();
+        if (!hasMajority(states.stream())) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "only " + states.size()
+                            + " metadata members, which is no majority, are reachable and run this version; see 'skyshard metadata status'");
+        }
+        states.forEach(state -> flag.addIncarnations(state.getIncarnation()));
         return flag.build();
     }
 

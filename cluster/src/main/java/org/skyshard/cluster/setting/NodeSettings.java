@@ -203,6 +203,12 @@ public final class NodeSettings {
             COORDINATOR,
             "15s",
             "How long a chunk may have no reachable replica before its query fails. For a scan the default is at least 120ms for each worker, and grows with its age.");
+    public static final Setting<Boolean> QUERY_WARM_UP = defineSetting(
+            "query.warm_up",
+            BOOLEAN,
+            COORDINATOR,
+            "true, unless bound to loopback",
+            "Runs small lookups on the current release for up to 30 s after a start, which compiles their code and opens connections.");
     public static final Setting<Duration> RELEASE_LEASE = defineSetting(
             "release.lease",
             ofDurations("1ms", "50s"),

@@ -137,9 +137,12 @@ class MemberRestartTest {
 
             members.remove(1).close();
             assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.UNKNOWN);
+            assertThatThrownBy(flags::createFlag).hasMessageContaining("no majority");
             members.remove(0).close();
             startMembers(0, 1, 2);
-            await().atMost(TIMEOUT).until(() -> flags.createFlag().getIncarnationsCount() == 3);
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> flags.createFlag().getIncarnationsCount() == 3);
             assertThat(flags.readFlag(flag)).isEqualTo(QuorumFlags.Value.UNKNOWN);
         }
     }

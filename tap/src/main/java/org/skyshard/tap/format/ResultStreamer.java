@@ -20,8 +20,8 @@ import org.skyshard.tap.http.BufferBudget;
  * SegmentPipeline}. After a failure there is no last write, and the caller must break the connection. Thread-safe.
  */
 public final class ResultStreamer implements AutoCloseable {
-    /** About 1 ms of encoding in the slowest format. */
-    private static final long MAX_INLINE_VALUE_COUNT = 16 << 10;
+    /** About 4 ms of encoding in the slowest format, which is less than the wait behind a download's segment. */
+    private static final long MAX_INLINE_VALUE_COUNT = 64 << 10;
 
     /** A socket write first copies all of its bytes, however few of them the socket accepts. */
     private static final int MAX_WRITE_BYTES = 512 << 10;

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import java.util.Optional;
 import static org.skyshard.coordinator.tapschema.PublishedSchema.formatColumnName;
 
 import java.util.ArrayList;
@@ -46,9 +47,7 @@ public final class ExampleGenerator {
     public static List<QueryExample> createExamples(TapBackend backend, PublishedReleases releases) {
         List<QueryExample> examples = new ArrayList<>();
         releases.findRelease(releases.currentName())
-                .ifPresent(release -> release.tables().stream()
-                        .filter(table -> table.kind() == TableKind.PARTITIONED && table.rowCount() > 0)
-                        .max(Comparator.comparingLong(TableSchema::rowCount))
+                .ifPresent(release -> findLargestTable(release)
                         .ifPresent(table -> backend.listChunks(release.name()).stream()
                                 .max(Comparator.comparingDouble(ExampleGenerator::getDensity))
                                 .ifPresent(chunk ->
@@ -57,7 +56,9 @@ public final class ExampleGenerator {
         return examples;
     }
 
-    /** Returns rows per square degree. */
+    static Optional<TableSchema> findLargestTable(ReleaseSchema release) { return release.tables().stream().filter(table -> table.kind() == TableKind.PARTITIONED && table.rowCount() > 0).max(Comparator.comparingLong(TableSchema::rowCount)); }
+
+/** Returns rows per square degree. */
     public static double getDensity(TapBackend.Chunk chunk) {
         return chunk.rowCount() * (double) Healpix.getCellCount(chunk.order()) / (360 * 360 / Math.PI);
     }
@@ -109,7 +110,7 @@ public final class ExampleGenerator {
                 formatCone("t", 20));
     }
 
-    private static List<String> findMeasurementColumns(TableSchema table) {
+    static List<String> findMeasurementColumns(TableSchema table) {
         return IntStream.range(0, table.columns().size())
                 .filter(index -> index != table.raColumn() && index != table.decColumn())
                 .filter(index -> List.of(DataType.REAL, DataType.DOUBLE)
