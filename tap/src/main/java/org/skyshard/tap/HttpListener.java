@@ -1,14 +1,18 @@
 package org.skyshard.tap;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStream;
 import java.io.IOException;
-import java.net.Socket;
-import javax.net.SocketFactory;
+import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.util.concurrent.Executors;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -27,7 +31,7 @@ final class HttpListener implements AutoCloseable {
 
     private final Server server;
     private final ServerConnector connector;
-private final SocketFactory ownClientSockets;
+    private final SocketFactory ownClientSockets;
 
     HttpListener(TapOptions options, TapConfiguration configuration, Handler handler) {
         QueuedThreadPool threadPool = new QueuedThreadPool(64, 4);
@@ -57,8 +61,8 @@ private final SocketFactory ownClientSockets;
         server.setHandler(handler);
         try {
             server.start();
-// The context trusts the server's own certificate.
-ownClientSockets = tls == null ? SocketFactory.getDefault() : tls.getSslContext().getSocketFactory();
+
+            ownClientSockets = tls == null ? SocketFactory.getDefault() : createClientSockets(tls.getKeyStore());
         } catch (Exception e) {
             close();
             throw new SkyshardException(
@@ -97,14 +101,27 @@ ownClientSockets = tls == null ? SocketFactory.getDefault() : tls.getSslContext(
         }
     }
 
-    /** Requests a public route from this server, on a new connection. */
-void requestOwnHealth() throws IOException {
-try (Socket socket = ownClientSockets.createSocket(connector.getHost(), getPort())) {
-socket.getOutputStream().write("GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
-socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-} }
+    /** Returns sockets that trust only the server's own certificate. */
+    private static SocketFactory createClientSockets(KeyStore serverKeys) throws GeneralSecurityException {
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(serverKeys);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context.getSocketFactory();
+    }
 
-int getPort() {
+    /** Requests a public route from this server, on a new connection. */
+    void requestOwnHealth() throws IOException {
+        try (Socket socket = ownClientSockets.createSocket(connector.getHost(), getPort())) {
+            socket.setTcpNoDelay(true);
+            socket.getOutputStream()
+                    .write("GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                            .getBytes(StandardCharsets.UTF_8));
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    int getPort() {
         return connector.getLocalPort();
     }
 

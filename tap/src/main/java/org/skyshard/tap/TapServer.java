@@ -1,6 +1,5 @@
 package org.skyshard.tap;
 
-import org.skyshard.tap.protocol.LookupWarmUp;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -38,6 +37,7 @@ import org.skyshard.tap.protocol.CapabilitiesDocument;
 import org.skyshard.tap.protocol.ErrorDocuments;
 import org.skyshard.tap.protocol.JobReadRoutes;
 import org.skyshard.tap.protocol.JobWriteRoutes;
+import org.skyshard.tap.protocol.LookupWarmUp;
 import org.skyshard.tap.protocol.ProtocolContext;
 import org.skyshard.tap.protocol.QuotaEnforcer;
 import org.skyshard.tap.protocol.ResultRoutes;
@@ -51,8 +51,8 @@ import org.skyshard.tap.security.Authenticator;
 public final class TapServer implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final ResultStreamer streamer;
-private final LookupWarmUp warmUp;
-private final String url;
+    private final LookupWarmUp warmUp;
+    private final String url;
 
     /** Starts listening. */
     public TapServer(TapOptions options, TapBackend backend, List<Routes> additionalRoutes) {
@@ -64,14 +64,14 @@ private final String url;
                     new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous()));
             HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
             streamer = addResource(new ResultStreamer(
-                                Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-                                new BufferBudget(configuration.getDownloadMemoryLimit()),
-                                configuration.getIdleTimeout().dividedBy(40)));
-Router router = createRouter(options, configuration, authenticator, backend);
+                    Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+                    new BufferBudget(configuration.getDownloadMemoryLimit()),
+                    configuration.getIdleTimeout().dividedBy(40)));
+            Router router = createRouter(options, configuration, authenticator, backend);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
             HttpListener listener = addResource(new HttpListener(options, configuration, router));
             warmUp = addResource(new LookupWarmUp(backend, streamer, listener::requestOwnHealth));
-url = (configuration.tls() == null ? "http://" : "https://")
+            url = (configuration.tls() == null ? "http://" : "https://")
                     + HostAndPort.fromParts(options.host(), listener.getPort());
         } catch (IOException | RuntimeException e) {
             close();
@@ -100,8 +100,10 @@ url = (configuration.tls() == null ? "http://" : "https://")
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
                         new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
-if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) { server.warmUp.start(); }
-return server;
+        if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) {
+            server.warmUp.start();
+        }
+        return server;
     }
 
     private Router createRouter(
@@ -118,9 +120,7 @@ return server;
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
-                new ResultSender(
-                        streamer,
-                        backend.getJobService()),
+                new ResultSender(streamer, backend.getJobService()),
                 new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));

@@ -1,7 +1,5 @@
 package org.skyshard.cluster.metadata;
 
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Iterator;
@@ -13,6 +11,8 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.proto.FlagRequest;
 import org.skyshard.cluster.proto.FlagState;
 import org.skyshard.cluster.proto.QuorumFlag;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 /**
  * Linearizable flags that can only be set. They are in the memory of a majority of the metadata members, and so, unlike

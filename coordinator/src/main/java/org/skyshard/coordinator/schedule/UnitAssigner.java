@@ -1,8 +1,10 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,12 @@ final class UnitAssigner {
     /** {@code unassignedUnits} have no usable node. */
     record Assignment(Map<String, RoaringBitmap> unitsByNode, RoaringBitmap unassignedUnits) {}
 
+    private enum NodeState {
+        HEALTHY,
+        SLOW,
+        UNUSABLE
+    }
+
     private final QuerySpecification query;
     private final SchedulerEnvironment environment;
 
@@ -34,7 +42,12 @@ final class UnitAssigner {
     }
 
     Assignment assign(StageExecution stage, RoaringBitmap units, Predicate<String> isAllowed) {
-        Map<String, RoaringBitmap> unitsByNode = new TreeMap<>();
+        Map<String, RoaringBitmap> unitsByNode = new HashMap<>();
+        // A full scan has hundreds of chunks for each node.
+        Map<String, NodeState> knownStates = new HashMap<>();
+        Function<String, NodeState> inspection = node -> inspectNode(node, isAllowed);
+        Function<String, NodeState> states = node -> knownStates.computeIfAbsent(node, inspection);
+        long nanos = environment.getNanos();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
         int groupSize = stage.getGroupSize();
@@ -50,15 +63,14 @@ final class UnitAssigner {
         int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
-                    ? findReplica(stage, unit, isAllowed)
-                    : findResultHolder(stage, unit, isAllowed);
+                    ? findReplica(stage, unit, states, nanos)
+                    : findResultHolder(stage, unit, states);
             if (node == null) {
-                node = findNode(
-                        stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, isAllowed);
+                node = findNode(stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, states);
             }
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
-        return new Assignment(unitsByNode, unassignedUnits);
+        return new Assignment(new TreeMap<>(unitsByNode), unassignedUnits);
     }
 
     /** Returns the chunks of the release of which the worker has a replica that has not failed this stage. */
@@ -86,25 +98,26 @@ final class UnitAssigner {
     }
 
     /** Any worker can read a unit of a stored result, but a holder of its first block usually needs no network transfer. */
-    private @Nullable String findResultHolder(StageExecution stage, int unit, Predicate<String> isAllowed) {
+    private @Nullable String findResultHolder(StageExecution stage, int unit, Function<String, NodeState> states) {
         IntFunction<StoredRows> storedRows = query.getSource(stage).storedRows();
         List<StoredRows.Block> blocks =
                 storedRows == null ? List.of() : storedRows.apply(unit).getBlocksList();
-        return blocks.isEmpty() ? null : findNode(stage, unit, blocks.getFirst().getHolderIdsList(), unit, isAllowed);
+        return blocks.isEmpty() ? null : findNode(stage, unit, blocks.getFirst().getHolderIdsList(), unit, states);
     }
 
-    private @Nullable String findReplica(StageExecution stage, int chunk, Predicate<String> isAllowed) {
+    private @Nullable String findReplica(
+            StageExecution stage, int chunk, Function<String, NodeState> states, long nanos) {
         List<String> replicas = query.getSource(stage).replicas().getWorkers(chunk);
         String successorId = query.interactive()
                 ? null
                 : environment
                         .getWorkerLoads()
-                        .findSuccessor(query.getSource(stage).getManifestHash(), chunk, environment.getNanos());
+                        .findSuccessor(query.getSource(stage).getManifestHash(), chunk, nanos);
         if (stage.formerWorkersByChunk != null && !replicas.isEmpty() && environment.isReachable(replicas.getFirst())) {
             successorId = stage.formerWorkersByChunk.get(chunk);
         }
         int offset = successorId == null ? 0 : Math.max(0, replicas.indexOf(successorId));
-        String node = findNode(stage, chunk, replicas, offset, isAllowed);
+        String node = findNode(stage, chunk, replicas, offset, states);
         if (node != null
                 && !query.interactive()
                 && !node.equals(replicas.get(offset))
@@ -116,14 +129,23 @@ final class UnitAssigner {
         return node;
     }
 
+    private NodeState inspectNode(String node, Predicate<String> isAllowed) {
+        if (!environment.isReachable(node) || !isAllowed.test(node)) {
+            return NodeState.UNUSABLE;
+        }
+        return (query.interactive() ? environment.isSilent(node) : environment.getStallNanos(node) >= 0)
+                ? NodeState.SLOW
+                : NodeState.HEALTHY;
+    }
+
     private @Nullable String findNode(
-            StageExecution stage, int unit, List<String> nodes, int offset, Predicate<String> isAllowed) {
+            StageExecution stage, int unit, List<String> nodes, int offset, Function<String, NodeState> states) {
         String lastChoice = null;
         for (int i = 0; i < nodes.size(); i++) {
             String node = nodes.get(Math.floorMod((long) offset + i, nodes.size()));
-            if (environment.isReachable(node) && !stage.failures.isExcluded(node, unit) && isAllowed.test(node)) {
-                if (!stage.failures.isAvoided(node, unit)
-                        && (query.interactive() ? !environment.isSilent(node) : environment.getStallNanos(node) < 0)) {
+            NodeState state = states.apply(node);
+            if (state != NodeState.UNUSABLE && !stage.failures.isExcluded(node, unit)) {
+                if (state == NodeState.HEALTHY && !stage.failures.isAvoided(node, unit)) {
                     return node;
                 }
                 lastChoice = lastChoice == null ? node : lastChoice;

@@ -1,12 +1,12 @@
 package org.skyshard.tap.protocol;
 
-import java.util.Optional;
 import static org.skyshard.coordinator.tapschema.PublishedSchema.formatColumnName;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -56,9 +56,13 @@ public final class ExampleGenerator {
         return examples;
     }
 
-    static Optional<TableSchema> findLargestTable(ReleaseSchema release) { return release.tables().stream().filter(table -> table.kind() == TableKind.PARTITIONED && table.rowCount() > 0).max(Comparator.comparingLong(TableSchema::rowCount)); }
+    static Optional<TableSchema> findLargestTable(ReleaseSchema release) {
+        return release.tables().stream()
+                .filter(table -> table.kind() == TableKind.PARTITIONED && table.rowCount() > 0)
+                .max(Comparator.comparingLong(TableSchema::rowCount));
+    }
 
-/** Returns rows per square degree. */
+    /** Returns rows per square degree. */
     public static double getDensity(TapBackend.Chunk chunk) {
         return chunk.rowCount() * (double) Healpix.getCellCount(chunk.order()) / (360 * 360 / Math.PI);
     }
