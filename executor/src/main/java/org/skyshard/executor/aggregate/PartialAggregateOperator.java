@@ -29,8 +29,10 @@ public final class PartialAggregateOperator implements Operator {
     /** Bounds the size of one serialized list of values. */
     private static final long VALUE_LIST_BYTES = 4 << 20;
 
-    /** The groups from which the frequency of repeated keys predicts the total. */
-    private static final int SAMPLE_GROUP_COUNT = 1 << 15;
+    private static final int MAXIMUM_SAMPLE_GROUP_COUNT = 1 << 15;
+
+/** The repeated keys that a sample has if the total equals the plan's group limit. */
+private static final int SAMPLE_REPEAT_COUNT = 200;
 
     private static final int MINIMUM_ROWS_PER_GROUP = 4;
     private static final int SUFFICIENT_ROWS_PER_GROUP = 16;
@@ -38,6 +40,10 @@ public final class PartialAggregateOperator implements Operator {
     /** The rows that pass unaggregated for each row of the table that did not reduce, before the next attempt. */
     private static final int RETRY_FACTOR = 128;
 
+    /** Merging threads' tables in pairs takes about a fifth of this, whereas the partitions of an exchange merge all at once. */
+    private static final long MINIMUM_AGE_NANOS_PER_MERGED_GROUP = 5000;
+
+    private final long creationNanos = System.nanoTime();
     private final PlanNode node;
     private final AggregateLayout layout;
     private final Operator downstream;
@@ -64,6 +70,24 @@ public final class PartialAggregateOperator implements Operator {
 
     @Override
     public void consume(RowBatch batch) {
+        Selection rows = batch.getSelection();
+        int sampleCount = getSampleGroupCount() * 9 / 8;
+        if (bypass != null || states.getRowCount() > 0 || sampleCount == 0 || rows.getCount() < 2 * sampleCount) {
+            consumeRows(batch);
+            return;
+        }
+        Selection sample = new RowSelection().setRows(rows.getRows(), sampleCount, batch.getRowCount());
+        consumeRows(new SubsetRowBatch(batch, sample));
+        consumeRows(new SubsetRowBatch(batch, new RowSelection().setDifference(rows, sample.getBitmap(), batch.getRowCount())));
+    }
+
+    /** Returns the groups from which repeated keys predict the total; 0 if the rows cannot pass unaggregated. */
+    private int getSampleGroupCount() {
+        long groupLimit = node.getAggregate().getPartialGroupLimit();
+        return (int) Math.min(Math.min(MAXIMUM_SAMPLE_GROUP_COUNT, groupLimit), (long) Math.sqrt(2.0 * SAMPLE_REPEAT_COUNT * groupLimit));
+    }
+
+    private void consumeRows(RowBatch batch) {
         if (bypass == null) {
             states.addRows(batch);
         } else {
@@ -112,7 +136,9 @@ public final class PartialAggregateOperator implements Operator {
 
     /** Lists of values do not shrink when they are merged, and neither do keys that hardly recur. */
     public boolean isMergeable() {
-        return bypass == null && layout.getStates().stream().noneMatch(StateDefinition::isValueList);
+        boolean delaysQuery = node.getAggregate().hasPartialGroupLimit()
+                && states.getGroupCount() * MINIMUM_AGE_NANOS_PER_MERGED_GROUP > System.nanoTime() - creationNanos;
+        return bypass == null && !delaysQuery && layout.getStates().stream().noneMatch(StateDefinition::isValueList);
     }
 
     /**
@@ -148,7 +174,7 @@ public final class PartialAggregateOperator implements Operator {
     private boolean predictsTooManyGroups(long bytes) {
         long groupLimit = node.getAggregate().getPartialGroupLimit();
         int groupCount = states.getGroupCount();
-        if (groupCount < Math.min(SAMPLE_GROUP_COUNT, groupLimit)) {
+        if (groupCount < getSampleGroupCount()) {
             return false;
         }
         double rowCount = (double) states.getRowCount();

@@ -1,5 +1,7 @@
 package org.skyshard.executor.sort;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.PlanNode;
@@ -11,13 +13,13 @@ import org.skyshard.plan.Stages;
  * prefix is not in the query's answer, even if those N rows are lost: their chunks then run again. Thread-safe.
  */
 public final class SharedTopNBound {
-    /** The heap is in no memory budget. */
+    /** The candidates are in no memory budget. */
     private static final long MAXIMUM_ROW_LIMIT = 1 << 18;
 
     private final long rowLimit;
 
-    /** The complements of the prefixes, so that the greatest prefix is first. */
-    private final LongHeapPriorityQueue complements = new LongHeapPriorityQueue();
+    /** The N least prefixes, and up to half as many more. */
+private final LongArrayList candidates = new LongArrayList();
 
     private volatile long limitPrefix = Long.MAX_VALUE;
 
@@ -55,21 +57,20 @@ public final class SharedTopNBound {
             start++;
         }
         if (start < count) {
-            updateHeap(prefixes, start, count);
+            addCandidates(prefixes, start, count);
         }
     }
 
-    private synchronized void updateHeap(long[] prefixes, int start, int end) {
+    private synchronized void addCandidates(long[] prefixes, int start, int end) {
         for (int index = start; index < end; index++) {
-            if (complements.size() < rowLimit) {
-                complements.enqueue(~prefixes[index]);
-            } else if (~prefixes[index] > complements.firstLong()) {
-                complements.dequeueLong();
-                complements.enqueue(~prefixes[index]);
+            if (prefixes[index] < limitPrefix) {
+                candidates.add(prefixes[index]);
             }
         }
-        if (complements.size() == rowLimit) {
-            limitPrefix = ~complements.firstLong();
+        if (candidates.size() > rowLimit + rowLimit / 2) {
+            Arrays.sort(candidates.elements(), 0, candidates.size());
+            candidates.size((int) rowLimit);
+            limitPrefix = candidates.getLong(candidates.size() - 1);
         }
     }
 }

@@ -38,6 +38,9 @@ final class JoinPlanner {
     /** Sizes partitions at about 65,000 build rows, whose hash table is near the size of the cache. */
     private static final double BYTES_PER_BUILD_ROW = 1024;
 
+/** More partitions cost more in the exchange than they save in cache misses. */
+private static final double MAXIMUM_CACHE_PARTITION_COUNT = 128;
+
     private final Estimator estimator;
     private final StageGraph stages;
     private final ChunkMaps chunkMaps;
@@ -192,9 +195,10 @@ final class JoinPlanner {
     }
 
     private Fragment joinByHash(JoinInputs inputs, double bytes) {
-        int partitionCount = stages.choosePartitionCount(Math.max(
-                bytes,
-                BYTES_PER_BUILD_ROW * estimator.estimateRows(inputs.join().right())));
+        double cacheBytes = Math.min(
+                BYTES_PER_BUILD_ROW * estimator.estimateRows(inputs.join().right()),
+                MAXIMUM_CACHE_PARTITION_COUNT * stages.getOptions().partitionBytes());
+        int partitionCount = stages.choosePartitionCount(Math.max(bytes, cacheBytes));
         List<JoinCondition.Key> keys = inputs.condition().keys();
         Fragment probe = partitionByValues(
                 inputs.left(), keys.stream().map(JoinCondition.Key::left).toList(), partitionCount);

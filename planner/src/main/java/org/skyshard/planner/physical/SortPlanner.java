@@ -18,7 +18,7 @@ import org.skyshard.planner.scalar.Scalar;
 
 /** Plans ORDER BY, LIMIT and OFFSET. Units keep LIMIT + OFFSET rows each, and the offset is applied once. */
 final class SortPlanner {
-    private static final int SAMPLE_ROWS_PER_PARTITION = 200;
+    private static final int SAMPLE_ROWS_PER_PARTITION = 100;
 
     /** A worker with more rows probably reads them from disk, where a second pass costs more than exchanging half of them. */
     private static final double CACHED_ROWS_PER_WORKER = 5e7;

@@ -68,7 +68,10 @@ final class SchedulerLock {
         /** The thread that ran last is woken first, since its caches and compiled scans are the most recent. */
         private final Deque<Thread> threads = new ArrayDeque<>();
 
-        /** Releases the lock until {@link #wakeThread} selects this thread, or until a spurious wake-up. */
+/** The threads that were woken and have not run yet. */
+private int wakingCount;
+
+        /** Releases the lock until {@link #wakeThreads} selects this thread, or until a spurious wake-up. */
         void awaitWork() throws InterruptedException {
             // A deferred action may park, which would consume a wake-up.
             boolean parks = deferredActions.isEmpty();
@@ -80,15 +83,19 @@ final class SchedulerLock {
                 LockSupport.park(this);
             }
             acquire();
-            threads.remove(Thread.currentThread());
+            if (parks && !threads.remove(Thread.currentThread())) {
+wakingCount--;
+}
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
         }
 
-        void wakeThread() {
-            Thread thread = threads.poll();
-            if (thread != null) {
+        /** Wakes up to {@code count} threads. It wakes one even for a count of 0, unless another has yet to run. */
+        void wakeThreads(long count) {
+            for (long index = 0; (index < count || wakingCount == 0) && !threads.isEmpty(); index++) {
+                Thread thread = threads.pop();
+                wakingCount++;
                 runAfterRelease(() -> LockSupport.unpark(thread));
             }
         }

@@ -21,7 +21,10 @@ import org.skyshard.worker.schedule.Step;
  * guards all scheduling state. Reading, executing, sealing and sending happen outside it.
  */
 final class StepDispatcher implements AutoCloseable {
-    interface Work {
+    /** Short steps wake threads one after another, since more threads would only spin on the lock. */
+private static final long WORK_NANOS_PER_WAKE_UP = 1_000_000;
+
+interface Work {
         /** Runs without the lock, and returns the action that finishes the work under it. Disk threads have index -1. */
         Runnable performWork(int threadIndex);
     }
@@ -75,7 +78,7 @@ final class StepDispatcher implements AutoCloseable {
     void runLocked(Runnable action) {
         lock.runLocked(() -> {
             action.run();
-            startSteps();
+startSteps(0);
         });
     }
 
@@ -95,16 +98,17 @@ final class StepDispatcher implements AutoCloseable {
         diskThreads.shutdownNow();
     }
 
-    private void startSteps() {
+    /** @param workNanos the duration of the work that the calling scan thread has just finished, or 0 */
+private void startSteps(long workNanos) {
         for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
             Work work = workFactory.apply(step);
             runAfterRelease(() -> runLocked(work.performWork(-1)));
         }
         if (!urgentActions.isEmpty() || schedule.hasScanStep(false)) {
-            idleThreads.wakeThread();
+            idleThreads.wakeThreads(workNanos / WORK_NANOS_PER_WAKE_UP);
         }
         if (schedule.hasScanStep(true)) {
-            idleExpensiveThreads.wakeThread();
+            idleExpensiveThreads.wakeThreads(0);
         }
         long delayNanos = timerRunning ? 0 : schedule.getGatheringNanos();
         if (delayNanos > 0) {
@@ -119,8 +123,12 @@ final class StepDispatcher implements AutoCloseable {
     private void runScanThread(int threadIndex, boolean expensive) {
         try {
             Runnable completion = () -> {};
+            long workNanos = 0;
             while (!Thread.interrupted()) {
-                completion = exchangeWork(completion, expensive).performWork(threadIndex);
+                Work work = exchangeWork(completion, workNanos, expensive);
+                long startNanos = System.nanoTime();
+                completion = work.performWork(threadIndex);
+                workNanos = System.nanoTime() - startNanos;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -128,13 +136,13 @@ final class StepDispatcher implements AutoCloseable {
     }
 
     /** Finishes the previous work and waits for the next. */
-    private Work exchangeWork(Runnable completion, boolean expensive) throws InterruptedException {
+    private Work exchangeWork(Runnable completion, long workNanos, boolean expensive) throws InterruptedException {
         lock.acquire();
         try {
             completion.run();
             while (true) {
                 Work work = pollWork(expensive);
-                startSteps();
+startSteps(workNanos);
                 if (work != null) {
                     return work;
                 }
