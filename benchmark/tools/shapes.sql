@@ -100,3 +100,44 @@ SELECT MAX(s) m FROM (SELECT SUM(psf_fwhm) OVER (ORDER BY detection_id) s FROM d
 
 -- lag_all
 SELECT MAX(g) m FROM (SELECT ra - LAG(ra) OVER (ORDER BY ra) g FROM detection WHERE band = 'g') t;
+
+-- lag_band
+SELECT AVG(g) FROM (SELECT ra - LAG(ra) OVER (PARTITION BY object_class ORDER BY ra) g FROM object) t;
+
+-- tract_rank
+SELECT AVG(r*ebv) FROM (SELECT ebv, RANK() OVER (PARTITION BY tract ORDER BY r_psf_flux) r FROM object) t;
+
+-- best_class
+SELECT * FROM (SELECT object_id, ROW_NUMBER() OVER (PARTITION BY tract ORDER BY r_psf_flux DESC) r FROM object) t WHERE
+r=1;
+
+-- median_tract
+SELECT tract, MEDIAN(r_psf_flux) FROM object GROUP BY 1;
+
+-- dense_rank
+SELECT MAX(r) FROM (SELECT DENSE_RANK() OVER (ORDER BY psf_flux) r FROM detection WHERE band='r') t;
+
+-- name_group
+SELECT band || CAST(visit_id AS VARCHAR) k, COUNT(*) n FROM detection GROUP BY 1;
+
+-- name_join
+SELECT COUNT(*) FROM object a JOIN object b ON CAST(a.object_id AS VARCHAR) = CAST(b.object_id + 0 AS VARCHAR) WHERE
+a.flags <> 0;
+
+-- id_like
+SELECT COUNT(*) FROM detection WHERE CAST(detection_id AS VARCHAR) LIKE '%777%';
+
+-- sort_all
+SELECT object_id, r_psf_flux FROM object ORDER BY r_psf_flux;
+
+-- top_small
+SELECT * FROM detection ORDER BY psf_flux DESC LIMIT 20;
+
+-- top_obj
+SELECT * FROM object ORDER BY r_psf_flux DESC LIMIT 20;
+
+-- cube_det
+SELECT band, detector, flags, COUNT(*), AVG(psf_flux) FROM detection GROUP BY CUBE(band, detector, flags);
+
+-- in_other
+SELECT COUNT(*) FROM detection WHERE detection_id + 1 IN (SELECT detection_id FROM detection WHERE flags<>0);
