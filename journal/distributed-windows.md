@@ -25,6 +25,24 @@ It was no faster in three comparisons, all on a saturated machine, and was remov
 
 The second pass of the first plan reads the disk again, so it is used only if at least 1% of the scanned rows are expected in the window.
 
+## Other functions in ranges
+LAG, frames and running sums stayed on one thread, which cannot serve 40 billion rows. They now use the same ranges, with extra rows that are
+dropped after the window: the nearest rows of the other ranges, or rows that carry the exact states of the preceding ones. A preceding sum as a
+DOUBLE would have been rounded twice. The stage that collects edge rows and the stage that evaluates must order ties alike, so all columns break them.
+
+Elapsed and processor milliseconds on an idle machine of 32 cores with 30 million detections; medians of three alternating runs:
+
+| query | 1b0bcfa | a954469 | DuckDB 1.5.6 |
+| --- | --- | --- | --- |
+| `running_sum` | 595, 987 | 186, 1,495 | 97, 1,906 |
+| `lag_all` | 297, 448 | 129, 846 | 53, 856 |
+| `lag_band` | 180, 424 | 96, 820 | 48, 498 |
+| `dense_rank` | 483, 642 | 198, 2,098 | 84, 1,323 |
+
+The first version of `lag_band` was slower than one thread. Its first key is a string with four values, so every row tied with a range boundary and went to the row
+comparator. The search now proceeds one key at a time, and the prefix of a string under 8 bytes includes its length, so that it is exact.
+
 ## Still slower than DuckDB
-NTILE, LAG and running sums without PARTITION BY take about twice as long. LAG would need the edge rows of neighboring ranges, and a
-running sum the exact state of all preceding ones.
+These plans take about twice DuckDB's time at this size: six stages run in sequence, and the rows pass through a file. Calls of different
+kinds that both depend on the order of ties, such as ROW_NUMBER with LAG, stay on one thread. Two exchanges could pair their results differently for rows that are
+equal in every column.

@@ -48,3 +48,30 @@ hashed millions of rows on one thread, because the input was below 64 MB. The pl
 | EXCEPT with a tiny second input | 0.34 | 0.07 | 0.05 |
 
 After 9ff6c41, 43 of the 55 were still that much slower, most by 2 to 5 times.
+
+## Smaller slots, blocks and a smaller sample
+These figures are the least processor milliseconds of at least four runs on a worker of 8 cores, with 30 million detections, at a load average of 30.
+The changes of one row were not measured separately, and the two builds were not alternated.
+
+| change | query | before | after |
+| --- | --- | --- | --- |
+| A slot is 4 bytes, with hash bits above the ID, instead of 16, so tables are emptier and still smaller. One probe finds or inserts. A partition reuses the previous one's arrays. Rows are partitioned in blocks of 1 MiB, not in batches. | `count_distinct` | 2,693 | 2,069 |
+| | `visit_detector` | 5,893 | 4,703 |
+| Strings are interned in batches, and one under 8 bytes is its own hash. | `name_group` | 5,477 | 3,020 |
+| The radix sort continues with a string's next bytes instead of comparing whole values. | 2 million names with a common prefix | 7,318 | 2,187 |
+| Grouping sets copy states instead of rows. | `cube_det` | 6,485 | 3,776 |
+| An exchange carries a join's computed key instead of its operands. | `in_other` | 2,977 | 2,151 |
+
+Every thread also serialized its sample of at least 32,768 groups before it sent rows. The sample is now just large enough to expect 200 repeated
+keys at the break-even count. On 32 threads, that alone cut the exchange of `visit_detector` from 448 to 304 MB.
+
+## One state for each worker
+Each scan thread wrote its own states and its own top-N rows to every partial. At production size that is 300 workers x 32 threads x 66 partials,
+or 630,000 copies: 16 GB for a histogram of 1,000 bins, and 630 million rows for a `TOP 1000`, of which one thread would read half or all.
+
+- **Aggregates** are now merged in pairs while a partial is sealed. On 32 threads, `visit_keys` sends 19,800 states instead of 633,600. Merging stops
+  when three quarters of a batch's groups are new, as in a sky map. Merging always (590408a) made `cube_det`, with 340,000 groups, take 820-990 ms instead of
+  520-580: the last merges have one thread each. Before an exchange, a table is therefore merged only if that takes under a fifth of the partial's age.
+- **Top-N** operators share the N least prefixes of their first key for a whole task, so that N ln(rows / N) rows pass. Sharing each thread's own N-th
+  row would have been simpler, but that bound never gets better than the best of one thread's partial. Ties are kept, since two tasks could otherwise each drop a row
+  in favor of the other's lost one. `top_small` fell from 420-630 to 130-160 processor milliseconds, together with a better bound on the first batch.

@@ -31,8 +31,8 @@ public final class PartialAggregateOperator implements Operator {
 
     private static final int MAXIMUM_SAMPLE_GROUP_COUNT = 1 << 15;
 
-/** The repeated keys that a sample has if the total equals the plan's group limit. */
-private static final int SAMPLE_REPEAT_COUNT = 200;
+    /** The repeated keys that a sample has if the total equals the plan's group limit. */
+    private static final int SAMPLE_REPEAT_COUNT = 200;
 
     private static final int MINIMUM_ROWS_PER_GROUP = 4;
     private static final int SUFFICIENT_ROWS_PER_GROUP = 16;
@@ -78,13 +78,15 @@ private static final int SAMPLE_REPEAT_COUNT = 200;
         }
         Selection sample = new RowSelection().setRows(rows.getRows(), sampleCount, batch.getRowCount());
         consumeRows(new SubsetRowBatch(batch, sample));
-        consumeRows(new SubsetRowBatch(batch, new RowSelection().setDifference(rows, sample.getBitmap(), batch.getRowCount())));
+        consumeRows(new SubsetRowBatch(
+                batch, new RowSelection().setDifference(rows, sample.getBitmap(), batch.getRowCount())));
     }
 
     /** Returns the groups from which repeated keys predict the total; 0 if the rows cannot pass unaggregated. */
     private int getSampleGroupCount() {
         long groupLimit = node.getAggregate().getPartialGroupLimit();
-        return (int) Math.min(Math.min(MAXIMUM_SAMPLE_GROUP_COUNT, groupLimit), (long) Math.sqrt(2.0 * SAMPLE_REPEAT_COUNT * groupLimit));
+        return (int) Math.min(Math.min(MAXIMUM_SAMPLE_GROUP_COUNT, groupLimit), (long)
+                Math.sqrt(2.0 * SAMPLE_REPEAT_COUNT * groupLimit));
     }
 
     private void consumeRows(RowBatch batch) {

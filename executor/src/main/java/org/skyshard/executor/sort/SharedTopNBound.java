@@ -1,8 +1,7 @@
 package org.skyshard.executor.sort;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Sort;
@@ -19,7 +18,7 @@ public final class SharedTopNBound {
     private final long rowLimit;
 
     /** The N least prefixes, and up to half as many more. */
-private final LongArrayList candidates = new LongArrayList();
+    private final LongArrayList candidates = new LongArrayList();
 
     private volatile long limitPrefix = Long.MAX_VALUE;
 

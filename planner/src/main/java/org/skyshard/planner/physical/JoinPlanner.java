@@ -38,8 +38,8 @@ final class JoinPlanner {
     /** Sizes partitions at about 65,000 build rows, whose hash table is near the size of the cache. */
     private static final double BYTES_PER_BUILD_ROW = 1024;
 
-/** More partitions cost more in the exchange than they save in cache misses. */
-private static final double MAXIMUM_CACHE_PARTITION_COUNT = 128;
+    /** More partitions cost more in the exchange than they save in cache misses. */
+    private static final double MAXIMUM_CACHE_PARTITION_COUNT = 128;
 
     private final Estimator estimator;
     private final StageGraph stages;

@@ -68,8 +68,8 @@ final class SchedulerLock {
         /** The thread that ran last is woken first, since its caches and compiled scans are the most recent. */
         private final Deque<Thread> threads = new ArrayDeque<>();
 
-/** The threads that were woken and have not run yet. */
-private int wakingCount;
+        /** The threads that were woken and have not run yet. */
+        private int wakingCount;
 
         /** Releases the lock until {@link #wakeThreads} selects this thread, or until a spurious wake-up. */
         void awaitWork() throws InterruptedException {
@@ -84,8 +84,8 @@ private int wakingCount;
             }
             acquire();
             if (parks && !threads.remove(Thread.currentThread())) {
-wakingCount--;
-}
+                wakingCount--;
+            }
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }

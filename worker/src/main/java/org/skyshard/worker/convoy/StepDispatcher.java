@@ -22,9 +22,9 @@ import org.skyshard.worker.schedule.Step;
  */
 final class StepDispatcher implements AutoCloseable {
     /** Short steps wake threads one after another, since more threads would only spin on the lock. */
-private static final long WORK_NANOS_PER_WAKE_UP = 1_000_000;
+    private static final long WORK_NANOS_PER_WAKE_UP = 1_000_000;
 
-interface Work {
+    interface Work {
         /** Runs without the lock, and returns the action that finishes the work under it. Disk threads have index -1. */
         Runnable performWork(int threadIndex);
     }
@@ -78,7 +78,7 @@ interface Work {
     void runLocked(Runnable action) {
         lock.runLocked(() -> {
             action.run();
-startSteps(0);
+            startSteps(0);
         });
     }
 
@@ -99,7 +99,7 @@ startSteps(0);
     }
 
     /** @param workNanos the duration of the work that the calling scan thread has just finished, or 0 */
-private void startSteps(long workNanos) {
+    private void startSteps(long workNanos) {
         for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
             Work work = workFactory.apply(step);
             runAfterRelease(() -> runLocked(work.performWork(-1)));
@@ -142,7 +142,7 @@ private void startSteps(long workNanos) {
             completion.run();
             while (true) {
                 Work work = pollWork(expensive);
-startSteps(workNanos);
+                startSteps(workNanos);
                 if (work != null) {
                     return work;
                 }
