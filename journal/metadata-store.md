@@ -36,7 +36,7 @@ release, and another still defaults to the old one. Blocking queries during the 
 when a coordinator is paused. Instead the first write only marks the catalog as switching. Coordinators that see the mark
 confirm the catalog with a quorum write before each use, shared among concurrent queries, and the second write makes the
 change. A publish took 44 ms with 12 workers. With one of two coordinators and the metadata leader cut off by a partition,
-the command took 11.4 s, which is the lease.
+the command took 11.4 s, which is the lease. A flag has since replaced that quorum write ([release-switch.md](release-switch.md)).
 
 ## Virtual threads expired the session
 On two saturated cores, an overloaded coordinator lost its session, and 7,874 queries failed with "no metadata quorum"
