@@ -111,7 +111,7 @@ public class ClusterRuntime implements AutoCloseable {
                     files,
                     remoteFiles,
                     new FileFetcher(files, remoteFiles),
-                    new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining));
+                    new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining, configuration.id()));
             server.addDiskBoundService(new FileService(files, services.fetcher()));
             server.addService(new CounterService(counters));
             registerGauges(files);

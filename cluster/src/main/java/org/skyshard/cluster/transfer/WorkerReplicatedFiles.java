@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -51,12 +52,18 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     private final GrpcRemoteFiles remoteFiles;
     private final Membership membership;
+    private final String localNodeId;
     private final MetadataStore metadata;
     private final Predicate<String> isDraining;
     private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
     public WorkerReplicatedFiles(
-            GrpcRemoteFiles remoteFiles, Membership membership, MetadataStore metadata, Predicate<String> isDraining) {
+            GrpcRemoteFiles remoteFiles,
+            Membership membership,
+            MetadataStore metadata,
+            Predicate<String> isDraining,
+            String localNodeId) {
+        this.localNodeId = localNodeId;
         this.remoteFiles = remoteFiles;
         this.membership = membership;
         this.metadata = metadata;
@@ -224,6 +231,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private FailoverFileStream openStream(FileReference reference, ReadFileRequest.Builder request) {
         List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
         Collections.shuffle(holders);
+        holders.sort(Comparator.comparing(holder -> !holder.id().equals(localNodeId)));
         List<NodeInfo> unreachableHolders = holders.stream()
                 .filter(holder -> !remoteFiles.isReachable(holder))
                 .toList();

@@ -1,5 +1,9 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -10,6 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
@@ -23,7 +29,14 @@ import org.skyshard.executor.api.FrameCodec;
 /** Streams blocks of a stored result. For one thread. */
 public final class StoredRowReader implements BatchSource {
     /** A holder verifies a whole block before it sends the first byte, so later blocks are opened early. */
-    private static final int OPENED_AHEAD_COUNT = 3;
+    private static final int OPENED_AHEAD_COUNT = 4;
+
+    /** One connection is often slower than a client's link, so blocks are received whole and in parallel while these permits last. */
+    private static final Semaphore BUFFER_MEBIBYTES =
+            new Semaphore(Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 >> 20));
+
+    private static final int MAXIMUM_BUFFERED_MEBIBYTES = 16;
+    private static final int BUFFER_PIECE_BYTES = 256 << 10;
 
     /** As {@code ReplicatedFiles.openRange}. */
     public interface RangeOpener {
@@ -74,13 +87,39 @@ public final class StoredRowReader implements BatchSource {
                 block.getFrames().getChecksum());
         PushbackInputStream stream = new PushbackInputStream(
                 files.openRange(new FileReference(range, block.getHolderIdsList()), block.getOffset()));
+        int mebibytes = (int) (range.sizeBytes() >> 20) + 1;
         try {
+            if (mebibytes > 1 && mebibytes <= MAXIMUM_BUFFERED_MEBIBYTES && BUFFER_MEBIBYTES.tryAcquire(mebibytes)) {
+                return bufferBlock(stream, (int) range.sizeBytes(), mebibytes);
+            }
             stream.unread(stream.readNBytes(1));
             return stream;
         } catch (IOException | RuntimeException e) {
             closeStream(stream);
             throw SkyshardException.classify(e);
         }
+    }
+
+    /** Closes {@code source}. The permits are released by a failure, or by closing the result. */
+    private static InputStream bufferBlock(InputStream source, int byteCount, int permitCount) throws IOException {
+        AtomicInteger heldPermitCount = new AtomicInteger(permitCount);
+        ByteString bytes = ByteString.EMPTY;
+        try (source) {
+            while (bytes.size() < byteCount) {
+                byte[] piece = new byte[Math.min(BUFFER_PIECE_BYTES, byteCount - bytes.size())];
+                ByteStreams.readFully(source, piece);
+                bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(piece));
+            }
+        } catch (IOException | RuntimeException e) {
+            BUFFER_MEBIBYTES.release(permitCount);
+            throw e;
+        }
+        return new FilterInputStream(bytes.newInput()) {
+            @Override
+            public void close() {
+                BUFFER_MEBIBYTES.release(heldPermitCount.getAndSet(0));
+            }
+        };
     }
 
     @Override
