@@ -59,7 +59,8 @@ public final class CompressKernels {
         return end;
     }
 
-    private static <T> void gatherValues(T source, int[] rows, int count, T target, int offset) {
+    /** As {@link #compressValues}, for a list of rows in any order. */
+    public static <T> void gatherValues(T source, int[] rows, int count, T target, int offset) {
         switch (source) {
             case int[] values -> GatherKernels.gather(values, rows, 0, (int[]) target, offset, count);
             case float[] values -> GatherKernels.gather(values, rows, 0, (float[]) target, offset, count);

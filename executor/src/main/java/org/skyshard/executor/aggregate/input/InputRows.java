@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate.input;
 
+import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -206,63 +207,15 @@ public final class InputRows {
         return gatherValues(((DoubleColumn) column).values(), doubles);
     }
 
-    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
-    public float[] gatherValues(float[] values, float[] buffer) {
-        if (dense && values.length >= count + ArrayLease.PADDING) {
+    /**
+     * Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. Both
+     * are int[], float[], long[] or double[].
+     */
+    public <T> T gatherValues(T values, T buffer) {
+        if (dense && Array.getLength(values) >= count + ArrayLease.PADDING) {
             return values;
         }
-        if (dense) {
-            System.arraycopy(values, 0, buffer, 0, count);
-        } else if (usesCompression()) {
-            for (int part = 0, end = 0; part < parts.size(); part++) {
-                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
-            }
-        } else {
-            int[] indexes = getRows();
-            for (int i = 0; i < count; i++) {
-                buffer[i] = values[indexes[i]];
-            }
-        }
-        return buffer;
-    }
-
-    /** Returns the values by position, with {@link ArrayLease#PADDING}: in the same array if possible, else in the buffer. */
-    public double[] gatherValues(double[] values, double[] buffer) {
-        if (dense && values.length >= count + ArrayLease.PADDING) {
-            return values;
-        }
-        if (dense) {
-            System.arraycopy(values, 0, buffer, 0, count);
-        } else if (usesCompression()) {
-            for (int part = 0, end = 0; part < parts.size(); part++) {
-                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
-            }
-        } else {
-            int[] indexes = getRows();
-            for (int i = 0; i < count; i++) {
-                buffer[i] = values[indexes[i]];
-            }
-        }
-        return buffer;
-    }
-
-    /** As {@link #gatherValues(float[], float[])}. */
-    public int[] gatherValues(int[] values, int[] buffer) {
-        if (dense && values.length >= count + ArrayLease.PADDING) {
-            return values;
-        }
-        if (dense) {
-            System.arraycopy(values, 0, buffer, 0, count);
-        } else if (usesCompression()) {
-            for (int part = 0, end = 0; part < parts.size(); part++) {
-                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, buffer, end);
-            }
-        } else {
-            int[] indexes = getRows();
-            for (int i = 0; i < count; i++) {
-                buffer[i] = values[indexes[i]];
-            }
-        }
+        copyValues(values, buffer);
         return buffer;
     }
 
@@ -271,7 +224,7 @@ public final class InputRows {
         if (column instanceof IntColumn(int[] values, long[] _)) {
             gatherIntegers(values, output);
         } else if (column instanceof LongColumn(long[] values, long[] _)) {
-            gatherLongs(values, output);
+            copyValues(values, output);
         } else {
             long[] bits = gatherBits(((BooleanColumn) column).values());
             for (int i = 0; i < count; i++) {
@@ -279,10 +232,6 @@ public final class InputRows {
             }
         }
         excludeNulls(column, valid);
-    }
-
-    private boolean usesCompression() {
-        return parts.size() == 1 || rows == null;
     }
 
     private void gatherIntegers(int[] values, long[] output) {
@@ -294,18 +243,15 @@ public final class InputRows {
         }
     }
 
-    private void gatherLongs(long[] values, long[] output) {
+    private <T> void copyValues(T values, T output) {
         if (dense) {
             System.arraycopy(values, 0, output, 0, count);
-            return;
-        }
-        if (parts.size() == 1) {
-            CompressKernels.compressValues(values, parts.getFirst(), batchRowCount, output, 0);
-            return;
-        }
-        int[] indexes = getRows();
-        for (int i = 0; i < count; i++) {
-            output[i] = values[indexes[i]];
+        } else if (parts.size() == 1 || rows == null) {
+            for (int part = 0, end = 0; part < parts.size(); part++) {
+                end = CompressKernels.compressValues(values, parts.get(part), batchRowCount, output, end);
+            }
+        } else {
+            CompressKernels.gatherValues(values, rows, count, output, 0);
         }
     }
 
