@@ -69,7 +69,7 @@ Only the last was visible before the crash, and all five were complete and equal
 | fault, with 100 million rows | outcome |
 | --- | --- |
 | The owner is killed during the creation. | Invisible, then complete after 12 s in all. |
-| A worker is killed during it. | Invisible, then complete after 26 s. The worker kept 764 MB of unfinished parts beyond the drop, so a job now records the workers that left while it ran. |
+| A worker is killed during it. | Invisible, then complete after 26 s. The worker kept 764 MB of unfinished parts beyond the drop, so a job now records the workers that left while its last owner ran it. |
 | During the routed join, the table is dropped, and then the owner and a worker are killed. | DuckDB's answer after 110 s, with one chunk rerun. The files were deleted afterwards. |
 
 Beside 94 creations a second, one client's ID lookups had a median of 8 ms and a p99 of 33 ms. They had 23 and 45 ms before, on cold processes, and 5 and 14 ms after.

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
@@ -52,6 +53,12 @@ public final class Planner {
         QueryText text = new QueryText(sql);
         try {
             TableChange tableChange = TableStatement.extractChange(text);
+            if (tableChange != null
+                    && context.getReleaseNames().stream().anyMatch(SchemaNames.MYDB::equalsIgnoreCase)) {
+                throw new SkyshardException(
+                        ErrorCode.INVALID_QUERY,
+                        "personal tables are unavailable while a release is named " + SchemaNames.MYDB);
+            }
             ParsedStatement statement = parser.parse(text);
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();

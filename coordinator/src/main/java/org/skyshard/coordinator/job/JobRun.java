@@ -45,6 +45,7 @@ final class JobRun implements Runnable {
     private final JobContext context;
     private final JobLease lease;
     private final JobRecord initialRecord;
+    private final List<NodeInfo> initialWorkers;
 
     /** Completes when the record exists, and otherwise fails with CANCELLED. */
     private final CompletableFuture<JobRecord> creation;
@@ -59,6 +60,7 @@ final class JobRun implements Runnable {
         this.initialRecord = record;
         this.creation = creation;
         this.context = context;
+        this.initialWorkers = context.membership().getWorkers();
         this.lease = new JobLease(
                 context.store(),
                 QueryKey.newBuilder()
@@ -222,6 +224,7 @@ final class JobRun implements Runnable {
             JobRecord record = context.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
                 context.leases().release(lease.key());
+                recordDepartedWorkers(record);
                 checkpointer.deleteFiles(record);
             } else {
                 lease.withdrawCrash();
@@ -233,6 +236,20 @@ final class JobRun implements Runnable {
                     e.getMessage());
         }
         context.leases().abandon(lease.key());
+    }
+
+    /** A worker that left during the job may hold unlisted parts of a large result, so the job's tombstone must wait for it. */
+    private void recordDepartedWorkers(JobRecord record) {
+        if (record.getByteCount() < ResultWriter.MINIMUM_UNPACKED_BYTES) {
+            return;
+        }
+        List<String> departedIds = initialWorkers.stream()
+                .map(NodeInfo::id)
+                .filter(id -> context.membership().findNode(id).isEmpty())
+                .toList();
+        if (!departedIds.isEmpty()) {
+            context.store().updateRecord(record.getId(), current -> current.addAllFormerHolderIds(departedIds));
+        }
     }
 
     ProgressReport createProgressReport() {

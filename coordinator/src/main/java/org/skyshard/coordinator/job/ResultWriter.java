@@ -48,7 +48,7 @@ import org.skyshard.executor.api.FrameCodec;
  */
 final class ResultWriter implements AutoCloseable {
     private static final String DIRECTORY_PREFIX = "result-";
-    private static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
+    static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
 
@@ -73,7 +73,7 @@ final class ResultWriter implements AutoCloseable {
     private final Map<String, CompletableFuture<StoredPart>> unlistedPartsByName = new HashMap<>();
 
     private final Set<String> formerHolderIds = new TreeSet<>();
-    private final List<NodeInfo> initialWorkers;
+
     private volatile boolean closed;
 
     ResultWriter(JobContext context, QueryKey key) {
@@ -82,7 +82,7 @@ final class ResultWriter implements AutoCloseable {
         this.files = context.files();
         this.fetcher = context.fetcher();
         this.key = key;
-        this.initialWorkers = membership.getWorkers();
+
         this.threads = Executors.newFixedThreadPool(
                 Math.max(CONCURRENT_PART_COUNT, membership.getWorkers().size() / 4),
                 Thread.ofVirtual().factory());
@@ -175,11 +175,7 @@ final class ResultWriter implements AutoCloseable {
 
     /** Returns workers that may have files of the job, although no part names them any more. */
     Set<String> getFormerHolderIds() {
-        // A worker that has left may hold parts whose write or deletion failed.
-        initialWorkers.stream()
-                .map(NodeInfo::id)
-                .filter(id -> membership.findNode(id).isEmpty())
-                .forEach(formerHolderIds::add);
+
         return formerHolderIds;
     }
 
