@@ -74,9 +74,13 @@ public final class RangeAggregator {
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
 
-        Accumulator accumulator = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit
+        boolean isNarrow = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit;
+        boolean isRunning = frames.size() == 1 && !isNarrow && areRunningFrames(frames.getFirst());
+        Accumulator accumulator = isNarrow
                 ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
-                : accumulateByParts(batch, rows, frames);
+                : isRunning
+                        ? accumulatePrefixes(batch, rows, frames.getFirst().starts())
+                        : accumulateByParts(batch, rows, frames);
         for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
             StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
             for (int group = 0; group < count; group++) {
@@ -84,7 +88,50 @@ public final class RangeAggregator {
                 accumulator.mergeState(group, reader);
             }
         }
-        return accumulator.computeResults(call, Indexes.getIdentity(count), count);
+        ColumnVector results = accumulator.computeResults(call, Indexes.getIdentity(count), count);
+        if (!isRunning) {
+            return results;
+        }
+        int[] lastPositions = frames.getFirst().ends().clone();
+        for (int i = 0; i < count; i++) {
+            lastPositions[i]--;
+        }
+        return Vectors.gather(results, lastPositions, count);
+    }
+
+    /** Returns true if the positions form segments, and each frame is a non-empty prefix of its position's segment. */
+    private static boolean areRunningFrames(Ranges ranges) {
+        int[] starts = ranges.starts();
+        for (int i = 0; i < starts.length; i++) {
+            int end = ranges.ends()[i];
+            boolean isInSegment = starts[i] == i || (i > 0 && starts[i] == starts[i - 1]);
+            if (!isInSegment || end <= starts[i] || starts[end - 1] != starts[i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Gives group i the positions from {@code starts[i]} to i. */
+    private Accumulator accumulatePrefixes(RowBatch batch, int[] rows, int[] starts) {
+        int count = starts.length;
+        Accumulator accumulator = definition.createAccumulator(count);
+        definition.addRows(
+                accumulator,
+                batch,
+                InputRows.createFromList(rows, count),
+                Grouping.createFromIds(Indexes.getIdentity(count), count));
+        int[] targets = new int[count];
+        int[] sources = new int[count];
+        int pairCount = 0;
+        for (int i = 1; i < count; i++) {
+            if (starts[i] < i) {
+                targets[pairCount] = i;
+                sources[pairCount++] = i - 1;
+            }
+        }
+        accumulator.combineGroups(targets, sources, pairCount);
+        return accumulator;
     }
 
     private Accumulator accumulateByParts(RowBatch batch, int[] rows, List<Ranges> frames) {
