@@ -21,16 +21,12 @@ public final class PartitionBuffer implements AutoCloseable {
     private final MemoryReservation memory;
     private final @Nullable BatchBuilder[] builders;
     private final int[] ends;
-    private final int batchRowCount;
+
     private int[] groupedRows = {};
     private long retainedBytes;
 
     public PartitionBuffer(List<DataType> types, int partitionCount, MemoryBudget budget, OutputSink sink) {
-        this(types, partitionCount, Batch.TARGET_ROW_COUNT, budget, sink);
-    }
 
-    PartitionBuffer(List<DataType> types, int partitionCount, int batchRowCount, MemoryBudget budget, OutputSink sink) {
-        this.batchRowCount = batchRowCount;
         this.types = types;
         this.sink = sink;
         memory = new MemoryReservation(budget);
@@ -102,7 +98,7 @@ public final class PartitionBuffer implements AutoCloseable {
             retainedBytes -= builder.getRetainedBytes();
         }
         builder.appendRows(batch, groupedRows, offset, count);
-        if (builder.getRowCount() >= batchRowCount) {
+        if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT) {
             sink.write(partition, builder.getBatch());
             builder.clear();
         }

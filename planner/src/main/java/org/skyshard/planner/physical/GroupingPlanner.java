@@ -2,7 +2,6 @@ package org.skyshard.planner.physical;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 
 /** Plans aggregates and windows: in place if each group is in one unit, otherwise after an exchange. */
@@ -35,7 +33,7 @@ final class GroupingPlanner {
     private static final int PARTIALS_PER_WORKER = 4;
 
     /** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
-    private static final int STATE_COST_IN_ROWS = 12;
+    static final int STATE_COST_IN_ROWS = 12;
 
     /** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
     private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
@@ -93,60 +91,6 @@ final class GroupingPlanner {
                 isPartitioned ? chooseMergePartitionCount(aggregate, exchangeBytes) : 1);
     }
 
-    /**
-     * Returns the aggregate by all keys of the grouping sets together, if it reduces their input enough that its states should
-     * be expanded instead of the rows; otherwise null.
-     */
-    Relation.@Nullable Aggregate findFinestGrouping(Relation.Aggregate aggregate) {
-        if (!(aggregate.input() instanceof Relation.Expand(var input, var projections))
-                || aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile())) {
-            return null;
-        }
-        Set<Column> keys = new LinkedHashSet<>();
-        Set<Map<Column, Aggregation>> callVariants = new HashSet<>();
-        for (Map<Column, Scalar> projection : projections) {
-            for (Column key : aggregate.keys()) {
-                if (projection.get(key) instanceof Column column) {
-                    keys.add(column);
-                } else if (!(projection.get(key) instanceof Constant)) {
-                    return null;
-                }
-            }
-            callVariants.add(Relations.mapValues(
-                    aggregate.calls(), call -> call.mapScalars(value -> Scalars.substitute(value, projection))));
-        }
-        Relation.Aggregate finest = new Relation.Aggregate(
-                input, List.copyOf(keys), callVariants.iterator().next());
-        double stateCost = estimator.estimateRows(finest) * stages.getCoreCount() * STATE_COST_IN_ROWS;
-        return callVariants.size() == 1
-                        && !keys.isEmpty()
-                        && stateCost * stages.getOptions().getScale() < estimator.estimateRows(input)
-                ? finest
-                : null;
-    }
-
-    /** {@code branches} are the input of {@code finest}, the result of {@link #findFinestGrouping}. */
-    Fragment planGroupingSets(Relation.Aggregate aggregate, Relation.Aggregate finest, List<Fragment> branches) {
-        List<Scalar> operands = new ArrayList<>();
-        finest.calls().values().forEach(call -> addOperands(call, operands));
-        List<Fragment> inputs = StagePlanner.mapBranches(branches, branch -> branch.compute(operands, computed));
-        List<Column> states = createStateColumns(finest);
-        List<Map<Column, Scalar>> projections = new ArrayList<>();
-        for (Map<Column, Scalar> rowProjection : ((Relation.Expand) aggregate.input()).projections()) {
-            projections.add(Relations.mapValues(
-                    Relations.createIdentity(Relations.concatenate(aggregate.keys(), states)),
-                    column -> rowProjection.getOrDefault(column, column)));
-        }
-        List<Fragment> partials = StagePlanner.mapBranches(
-                inputs, input -> aggregatePartially(finest, input, states).expandRows(projections));
-        double stateBytes = estimateStateBytes(aggregate, partials.getFirst().columns());
-        return mergeStates(
-                aggregate,
-                encodeAggregate(finest, inputs.getFirst(), Aggregate.Mode.FINAL),
-                partials,
-                needsPartitions(aggregate, stateBytes) ? chooseMergePartitionCount(aggregate, stateBytes) : 1);
-    }
-
     /** Returns the keys, and the serialized state of each call in the columns {@code states}. */
     Fragment aggregatePartially(Relation.Aggregate aggregate, Fragment rows, List<Column> states) {
         List<Scalar> operands = new ArrayList<>();
@@ -158,10 +102,20 @@ final class GroupingPlanner {
                 input.distribution());
     }
 
-    private static List<Column> createStateColumns(Relation.Aggregate aggregate) {
+    static List<Column> createStateColumns(Relation.Aggregate aggregate) {
         return aggregate.calls().keySet().stream()
                 .map(_ -> new Column(ValueType.BINARY))
                 .toList();
+    }
+
+    /** Merges serialized states, for which {@code partial} describes the calls. */
+    Fragment finishAggregate(Relation.Aggregate aggregate, Aggregate partial, List<Fragment> states) {
+        double stateBytes = estimateStateBytes(aggregate, states.getFirst().columns());
+        return mergeStates(
+                aggregate,
+                partial.toBuilder().setMode(Aggregate.Mode.FINAL),
+                states,
+                needsPartitions(aggregate, stateBytes) ? chooseMergePartitionCount(aggregate, stateBytes) : 1);
     }
 
     private boolean needsPartitions(Relation.Aggregate aggregate, double stateBytes) {

@@ -136,11 +136,12 @@ public final class StagePlanner {
     }
 
     private Fragment planAggregate(Relation.Aggregate aggregate) {
-        GroupingPlanner grouping = new GroupingPlanner(estimator, stages);
-        Relation.Aggregate finest = grouping.findFinestGrouping(aggregate);
+        GroupingSetsPlanner sets = new GroupingSetsPlanner(estimator, stages);
+        Relation.Aggregate finest = sets.findFinestGrouping(aggregate);
         return finest == null
-                ? grouping.planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys())))
-                : grouping.planGroupingSets(aggregate, finest, plan(finest.input(), Set.of()));
+                ? new GroupingPlanner(estimator, stages)
+                        .planAggregate(aggregate, plan(aggregate.input(), new HashSet<>(aggregate.keys())))
+                : sets.planGroupingSets(aggregate, finest, plan(finest.input(), Set.of()));
     }
 
     private List<Fragment> planJoin(Relation.Join join, Set<Column> groupingKeys) {
