@@ -20,7 +20,7 @@ SORT_KEYS = {"object": "object_id", "detection": "object_id", "visit": "visit_id
 PARTITION_COUNT = 8
 VISIT_JOIN = " JOIN visit AS v ON v.visit_id = d.visit_id"
 # The condition cache would remember a predicate's granules from the warm-up.
-SETTINGS = ("group_by_use_nulls = 1, prefer_column_name_to_alias = 1, use_query_condition_cache = 0,"
+SETTINGS = ("group_by_use_nulls = 1, join_use_nulls = 1, prefer_column_name_to_alias = 1, use_query_condition_cache = 0,"
             " output_format_parquet_write_bloom_filter = 0,"
             " output_format_parquet_compression_method = 'none', output_format_parquet_enum_as_byte_array = 1")
 # The right side of a join is its build side, and the translation puts the smaller table there.

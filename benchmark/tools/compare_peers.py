@@ -127,7 +127,9 @@ def main() -> int:
     comparison: Record = (json.loads(file.read_text()) if file.exists()
                           else {"seed": arguments.seed, "engines": {"skyshard": time_skyshard(arguments)}, "verdicts": {}})
     directories = [get_list_directory(arguments, index) for index in range(arguments.repetitions + 1)]
-    lists = [read_records(directory / "scans.jsonl") for directory in directories]
+    # The regional scans of a wide release run beside the list.
+    lists = [[scan for scan in read_records(directory / "scans.jsonl") if scan["class_name"] in CLASSES]
+             for directory in directories]
     comparison["classes"] = {scan["template"]: scan["class_name"] for scan in lists[0]}
     file.write_text(json.dumps(comparison, indent=2))
     verdicts: Record = comparison["verdicts"]

@@ -64,6 +64,7 @@ CLICKHOUSE = Dialect(
     to_integer="toInt64(floor({}))",
     all_object_columns="SELECT * EXCEPT (healpix) FROM object",
     replacements=(
+        (r"\b(LAG|LEAD)\(([\w.]+)", r"\1(toNullable(\2)"),
         (r"MEDIAN\(", "quantileExactInclusive(0.5)("),
         (r"PERCENTILE_CONT\(([\d.]+)\) WITHIN GROUP \(ORDER BY ", r"quantileExactInclusive(\1)("),
     ),

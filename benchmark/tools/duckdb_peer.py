@@ -10,6 +10,8 @@ from dialects import DUCKDB, spell_healpix_column, translate_query
 from peers import ENUMERATIONS, PeerError, Task, run_in_threads
 from run_files import Catalog, connect_duckdb, describe_columns, quote_text, spell_files, spell_widened
 
+MINIMUM_LOAD_GIGABYTES = 8
+
 
 class DuckDbPeer:
     """Native tables with ENUM strings and uncompressed floats, in chunk order, so that an object's detections are adjacent."""
@@ -17,6 +19,8 @@ class DuckDbPeer:
     def __init__(self, catalog: Catalog, directory: Path, arguments: argparse.Namespace) -> None:
         self.connection = connect_duckdb(str(directory / "catalog.duckdb"), arguments, directory / "spill")
         self.connection.execute(";".join(DUCKDB.setup))
+        # The limit also sizes DuckDB's cache, and may be too small to load a wide table.
+        self.connection.execute(f"SET memory_limit = '{max(arguments.memory_gb, MINIMUM_LOAD_GIGABYTES)}GB'")
         for table, files in catalog.items():
             source = f"({spell_healpix_column(spell_files(files))})" if table == "object" else spell_files(files)
             source = spell_widened(self.connection, source) if arguments.double_precision else source
@@ -25,6 +29,7 @@ class DuckDbPeer:
                        for name, kind in describe_columns(self.connection, source)]
             self.connection.execute(f"CREATE TABLE {table} ({', '.join(columns)}); INSERT INTO {table} FROM {source}")
         self.connection.execute("CHECKPOINT; SET GLOBAL preserve_insertion_order = false")
+        self.connection.execute(f"SET memory_limit = '{arguments.memory_gb}GB'")
 
     def list_variants(self, adql: str) -> dict[str, str]:
         return {"default": translate_query(adql, DUCKDB)}
