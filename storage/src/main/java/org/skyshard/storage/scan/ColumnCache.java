@@ -1,5 +1,6 @@
 package org.skyshard.storage.scan;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -36,17 +39,20 @@ public final class ColumnCache {
     /** One column of one release. The non-volatile fields are guarded by the cache. */
     static final class Column implements ColumnCost {
         final int index;
-        private final double bytesPerChunk;
-        private int chunkCount = 1;
+        /** The size on this worker, which was measured over at least {@link #chunkCount} chunks. */
+        private double byteCount;
+
+        private int chunkCount;
         /** How many scans used the whole column, with older ones decayed; 0 if it is not in use. */
         private double scanCount;
 
+        private volatile double bytesPerChunk;
         private volatile double missRate = 1;
         private volatile boolean admitted;
 
         Column(int index, double bytesPerChunk) {
             this.index = index;
-            this.bytesPerChunk = Math.max(1, bytesPerChunk);
+            setSize(bytesPerChunk, 1);
         }
 
         @Override
@@ -63,8 +69,10 @@ public final class ColumnCache {
             return admitted;
         }
 
-        private double getBytes() {
-            return bytesPerChunk * chunkCount;
+        private void setSize(double newByteCount, int newChunkCount) {
+            byteCount = Math.max(newByteCount, newChunkCount);
+            chunkCount = newChunkCount;
+            bytesPerChunk = byteCount / chunkCount;
         }
     }
 
@@ -86,16 +94,21 @@ public final class ColumnCache {
         this.clock = clock;
     }
 
-    /** @param chunkCount the chunks that a scan of the columns reads on this worker, or 0 if unknown */
-    synchronized List<Column> getColumns(ReleaseManifest manifest, String table, BitSet indexes, int chunkCount) {
+    /** @param chunks those that a scan of the columns reads on this worker; empty if unknown */
+    synchronized List<Column> getColumns(ReleaseManifest manifest, String table, BitSet indexes, RoaringBitmap chunks) {
         List<ColumnStatistics> statistics = manifest.getSchema().getTable(table).statistics();
+        int chunkCount = chunks.getCardinality();
+        // Workers hold equal bytes in unequal numbers of chunks.
+        Supplier<Double> rowShare = Suppliers.memoize(() -> chunks.stream().mapToDouble(chunk -> manifest.getRowCount(chunk, table)).sum() / Math.max(1, manifest.getSchema().getTable(table).rowCount()));
         List<Column> selected = new ArrayList<>();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             Column column = columns.computeIfAbsent(
                     new Key(manifest.getDirectory(), table, index),
                     key -> new Column(
                             key.column, (double) statistics.get(key.column).byteCount() / manifest.getChunkCount()));
-            column.chunkCount = Math.max(column.chunkCount, chunkCount);
+            if (chunkCount > column.chunkCount) {
+column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
+}
             selected.add(column);
         }
         return selected;
@@ -117,7 +130,7 @@ public final class ColumnCache {
     synchronized void recordUses(List<Use> uses) {
         for (Use use : uses) {
             Column column = use.column;
-            column.scanCount += use.scanCount * use.byteCount / column.getBytes();
+            column.scanCount += use.scanCount * use.byteCount / column.byteCount;
             undecayedBytes += use.byteCount;
             if (use.byteCount > 0) {
                 double previousRate = column.missRate;
@@ -142,20 +155,23 @@ public final class ColumnCache {
                 .sorted(Comparator.comparingDouble(
                         column -> -column.scanCount * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
                 .toList();
-        double usedBytes = ranking.stream().mapToDouble(Column::getBytes).sum();
+        double usedBytes = ranking.stream().mapToDouble(column -> column.byteCount).sum();
         long capacity = capacityBytes.getAsLong();
         complete = usedBytes <= COMPLETE_SHARE * capacity;
         double freeBytes = (hasSlowSeeks.getAsBoolean() ? SLOW_SEEK_SHARE : PARTIAL_SHARE) * capacity;
         for (Column column : ranking) {
-            double excessBytes = column.getBytes() - freeBytes;
+            double excessBytes = column.byteCount - freeBytes;
             column.admitted = complete
                     || excessBytes <= (column.admitted ? Math.min(TOLERATED_EXCESS_SHARE * capacity, freeBytes) : 0);
-            freeBytes -= column.admitted ? column.getBytes() : 0;
+            freeBytes -= column.admitted ? column.byteCount : 0;
         }
         if (undecayedBytes > 2 * usedBytes) {
             undecayedBytes = 0;
-            ranking.forEach(
-                    column -> column.scanCount = column.scanCount < 2 * MINIMUM_SCAN_COUNT ? 0 : column.scanCount / 2);
+            for (Column column : ranking) {
+column.scanCount = column.scanCount < 2 * MINIMUM_SCAN_COUNT ? 0 : column.scanCount / 2;
+// The next large scan measures the column again, since chunks may have moved to other workers.
+column.chunkCount -= column.chunkCount / 4;
+}
         }
     }
 }

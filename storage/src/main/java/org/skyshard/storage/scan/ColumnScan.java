@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.TableSchema;
@@ -189,7 +190,7 @@ final class ColumnScan implements ChunkScan {
             }
         }
         loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
-        List<ColumnCache.Column> columns = store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, 0);
+        List<ColumnCache.Column> columns = store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, new RoaringBitmap());
         store.columnCache.prepareUse(columns);
         int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
 import org.skyshard.storage.file.StorageOptions;
@@ -40,12 +41,12 @@ public final class ScanStore {
                 System::nanoTime);
     }
 
-    /** @param chunkCount the chunks that the scan reads on this worker */
-    public List<ColumnCost> getColumnCosts(ReleaseManifest manifest, ScanDemand demand, int chunkCount) {
+    /** @param chunks those that the scan reads on this worker */
+    public List<ColumnCost> getColumnCosts(ReleaseManifest manifest, ScanDemand demand, RoaringBitmap chunks) {
         List<ColumnCost> costs = new ArrayList<>();
         demand.getAllColumns()
                 .forEach(
-                        (table, columns) -> costs.addAll(columnCache.getColumns(manifest, table, columns, chunkCount)));
+                        (table, columns) -> costs.addAll(columnCache.getColumns(manifest, table, columns, chunks)));
         return costs;
     }
 

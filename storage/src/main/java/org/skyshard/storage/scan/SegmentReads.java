@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.io.IoScheduler;
 
-/** The reads of one segment, and their buffers. One thread adds them; then any threads execute them. */
+/** The reads of one segment, and their buffers. One thread adds them; then any threads execute them. Resident bytes are copied as they are added, so that they take no turn of the disk. */
 public final class SegmentReads implements AutoCloseable {
     /** Where bytes come from. */
     enum Source {
@@ -36,7 +36,18 @@ public final class SegmentReads implements AutoCloseable {
             Source source,
             long offset,
             @Nullable MemorySegment buffer,
-            long usedBytes) {}
+            long usedBytes) {
+void fillBuffer() {
+try {
+if (buffer != null) {
+file.readBuffer(offset, buffer, source == Source.DISK);
+}
+} catch (IOException e) {
+throw file.reportCorruption(e);
+}
+file.byteCounter.accept(usedBytes);
+}
+}
 
     private static final int MAXIMUM_CACHED_GAP_BYTES = 32 << 10;
 
@@ -45,6 +56,7 @@ public final class SegmentReads implements AutoCloseable {
     private final SeekCost seekCost;
     private final long maximumBufferBytes;
     private final List<Read> reads = new ArrayList<>();
+    private final List<MemorySegment> buffers = new ArrayList<>();
     private final List<Runnable> completionActions = new ArrayList<>();
     private final AtomicInteger finishedReadCount = new AtomicInteger();
     private long bufferBytes;
@@ -72,42 +84,29 @@ public final class SegmentReads implements AutoCloseable {
         return bufferBytes;
     }
 
-    /** Returns the bytes that waited for the disk or for the rate limit. */
+    /** Returns the bytes read, without gaps and alignment. */
     public long executeRead(int index) {
         Read read = reads.get(index);
         long completionNanos = throttle.scheduleReads(read.usedBytes, 1);
-        boolean waits = !read.source.isResident() || throttle.isLimited();
-        if (waits) {
-            seekCost.beginRead();
-        }
-        try {
-            if (read.buffer != null) {
-                read.file.readBuffer(read.offset, read.buffer, read.source == Source.DISK);
-            }
-            ScanThrottle.waitUntil(completionNanos);
-        } catch (IOException e) {
-            throw read.file.reportCorruption(e);
-        } finally {
-            if (waits) {
-                seekCost.finishRead(read.usedBytes);
-            }
-        }
-        read.file.byteCounter.accept(read.usedBytes);
+seekCost.beginRead();
+try {
+read.fillBuffer();
+ScanThrottle.waitUntil(completionNanos);
+} finally {
+seekCost.finishRead(read.usedBytes);
+}
         if (finishedReadCount.incrementAndGet() == reads.size()) {
             completionActions.forEach(Runnable::run);
         }
-        return waits ? read.usedBytes : 0;
+        return read.usedBytes;
     }
 
     /** No read may be running, and no slice of the segment. */
     @Override
     public void close() {
         closed = true;
-        for (Read read : reads) {
-            if (read.buffer != null) {
-                pool.releaseBuffer(read.buffer);
-            }
-        }
+buffers.forEach(pool::releaseBuffer);
+buffers.clear();
         reads.clear();
     }
 
@@ -162,6 +161,7 @@ public final class SegmentReads implements AutoCloseable {
             offset = parts.getFirst().offset & -BufferPool.ALIGNMENT;
             buffer = pool.acquireBuffer(
                     Math.ceilDiv(parts.getLast().end - offset, BufferPool.ALIGNMENT) * BufferPool.ALIGNMENT);
+            buffers.add(buffer);
             bufferBytes += buffer.byteSize();
         }
         MemorySegment memory = buffer == null ? Objects.requireNonNull(file.mapping) : buffer;
@@ -171,10 +171,11 @@ public final class SegmentReads implements AutoCloseable {
             usedBytes += part.end - part.offset;
         }
         totalUsedBytes += usedBytes;
-        if (buffer != null || throttle.isLimited()) {
-            reads.add(new Read(file, source, offset, buffer, usedBytes));
-        } else {
-            file.byteCounter.accept(usedBytes);
+Read read = new Read(file, source, offset, buffer, usedBytes);
+if (!source.isResident() || throttle.isLimited()) {
+reads.add(read);
+} else {
+read.fillBuffer();
         }
     }
 }

@@ -60,7 +60,7 @@ final class LateMaterialization implements ColumnCost {
             return null;
         }
         ScanDemand demand = ScanDemands.createDemand(plan.stage());
-        List<ColumnCost> columns = task.reader.getColumnCosts(demand, task.chunkCount);
+        List<ColumnCost> columns = task.reader.getColumnCosts(demand, task.running.getUnits());
         return allColumns.size() >= MINIMUM_COLUMN_COUNT
                         && sumBytes(columns) < MAXIMUM_PREFILTER_SHARE * sumBytes(allColumns)
                 ? new LateMaterialization(task, convoys, plan, demand, columns)

@@ -19,8 +19,8 @@ record ReleaseReader(ScanStore store, ScanSizes sizes, ReleaseManifest manifest,
         return new ReleaseReader(store, sizes, manifest.addCatalogs(manifests), sliceTable);
     }
 
-    List<ColumnCost> getColumnCosts(ScanDemand demand, int chunkCount) {
-        return store.getColumnCosts(manifest, demand, chunkCount);
+    List<ColumnCost> getColumnCosts(ScanDemand demand, RoaringBitmap chunks) {
+        return store.getColumnCosts(manifest, demand, chunks);
     }
 
     ChunkScan openScan(int chunk, List<ScanDemand> demands) {

@@ -55,7 +55,7 @@ final class ScanTask {
         stage = running.getStage();
         chunkCount = running.getUnits().getCardinality();
         ScanDemand demand = ScanDemands.createDemand(stage);
-        List<ColumnCost> columns = reader.getColumnCosts(demand, chunkCount);
+        List<ColumnCost> columns = reader.getColumnCosts(demand, running.getUnits());
         ConvoyKey key = createKey(demand, columns, true);
         wide = key.wide();
         allRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, key, columns);
