@@ -22,6 +22,8 @@ import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.ExpediteResponse;
 import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
@@ -91,6 +93,14 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void measureRowGroups(MeasureRowGroupsRequest request, StreamObserver<MeasureRowGroupsResponse> observer) {
         diskThreads.execute(() -> RpcErrors.sendResponse(observer, () -> measurer.measureRowGroups(request)));
+    }
+
+    @Override
+    public void expediteScan(ExpediteRequest request, StreamObserver<ExpediteResponse> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            convoys.expediteScan(request);
+            return ExpediteResponse.getDefaultInstance();
+        });
     }
 
     /** Links the file instead of moving it, so that the partial stays readable if the job has to try again. */

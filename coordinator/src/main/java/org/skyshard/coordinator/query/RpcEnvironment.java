@@ -25,6 +25,7 @@ import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
+import org.skyshard.exchange.protocol.ExpediteRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
@@ -179,6 +180,17 @@ final class RpcEnvironment implements SchedulerEnvironment {
                 }
             }
         });
+    }
+
+    @Override
+    public void expediteScan(List<String> workerIds, ExpediteRequest request) {
+        for (String workerId : workerIds) {
+            health.findReachableNode(workerId).ifPresent(node -> {
+                var _ = ChunkServiceGrpc.newFutureStub(channels.getChannel(node, Lane.BULK))
+                        .withDeadlineAfter(10, TimeUnit.SECONDS)
+                        .expediteScan(request);
+            });
+        }
     }
 
     private boolean tryYield(String workerId, YieldRequest request) {

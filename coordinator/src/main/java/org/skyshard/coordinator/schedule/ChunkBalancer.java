@@ -8,10 +8,11 @@ import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.ExpediteRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.YieldRequest;
 
-/** Finds the peers from which a worker with a short backlog should take chunks. */
+/** Finds the peers from which a worker with a short backlog should take chunks, and keeps the workers' order of scans equal. */
 final class ChunkBalancer {
     private static final int MAXIMUM_ASKED_PEER_COUNT = 8;
 
@@ -27,6 +28,14 @@ final class ChunkBalancer {
         if (event.hasBacklogNanos()) {
             task.reportedBacklog = true;
             environment.getWorkerLoads().recordBacklog(task.getNodeId(), event.getBacklogNanos(), task.eventNanos);
+        }
+        if (event.getExpedited()) {
+            environment.expediteScan(
+                    task.stage.tasks.stream().map(Task::getNodeId).distinct().toList(),
+                    ExpediteRequest.newBuilder()
+                            .setQueryId(query.key().getId())
+                            .setStageId(task.stage.id)
+                            .build());
         }
         if (event.getRequestsChunks()) {
             requestChunks(task.stage, task.getNodeId(), event.getBacklogNanos());

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.schedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.skyshard.exchange.protocol.ExpediteRequest;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 
@@ -55,6 +56,9 @@ public interface SchedulerEnvironment {
 
     /** Sends the request to one worker after another until one yields a chunk. Nothing depends on its effect. */
     void requestYield(List<String> workerIds, YieldRequest request);
+
+    /** Sends the request to all of the workers. Nothing depends on its effect. */
+    default void expediteScan(List<String> workerIds, ExpediteRequest request) {}
 
     WorkerLoads getWorkerLoads();
 

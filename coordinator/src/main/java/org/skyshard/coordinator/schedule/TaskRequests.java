@@ -30,6 +30,9 @@ final class TaskRequests {
     private final ByteString encodedStage;
     private final ByteString outputKey;
     private final int taskCount;
+    /** The chunk whose task leads the others, or -1. All full scans have the same one. */
+    private final int leadingChunk;
+
     private final double inlineBytesPerUnit;
     private final Map<Integer, List<Partial>> outputsByStage = new HashMap<>();
     /** Each input partial without its units and payload, which would be copied for every consumer. */
@@ -46,6 +49,9 @@ final class TaskRequests {
                         ? OutputKeys.computeKey(query, stage)
                         : ByteString.EMPTY;
         this.taskCount = taskCount;
+        boolean startsScan = !query.interactive() && stage.isChunkStage() && stage.startedUnits.isEmpty();
+        this.leadingChunk =
+                startsScan ? (int) stage.getLedger().getMissingUnits().nextValue(0) : -1;
         this.inlineBytesPerUnit = (double) computeInlineBytes(context, stage)
                 / Math.max(
                         1,
@@ -72,6 +78,7 @@ final class TaskRequests {
                 .setStage(encodedStage)
                 .setUnits(UnitSets.encode(units))
                 .setStageTaskCount(taskCount)
+                .setLeading(units.contains(leadingChunk))
                 .setElapsedNanos(context.getElapsedNanos())
                 .setInputTimeoutNanos(context.getHolderTimeoutNanos())
                 .setComputesRowChecksum(stage.needsRowChecksum())

@@ -191,6 +191,11 @@ public final class RunningTask implements FragmentContext {
         sendEvent(TaskEvent.newBuilder().setRequestsChunks(true));
     }
 
+    /** Tells the owner that this leading task runs ahead of its convoy. */
+    public void reportExpedited() {
+        sendEvent(TaskEvent.newBuilder().setExpedited(true));
+    }
+
     public void fail(Throwable cause) {
         SkyshardException failure = SkyshardException.classify(cause);
         reportFailure(failure);

@@ -32,7 +32,15 @@ public final class ColumnCache {
     /** Replacing a column costs one pass over it, so a small difference in use does not justify it. */
     private static final double ADMITTED_COLUMN_FACTOR = 1.5;
 
+    /** Slightly prefers the columns of large tables, whose scans would otherwise wait for a long pass. */
+    private static final double SIZE_EXPONENT = 0.25;
+
     private static final double MINIMUM_SCAN_COUNT = 0.02;
+
+    /** A period is twice the bytes of the columns in use. A slow decay lets all workers select the same columns. */
+    private static final double DECAY = 0.85;
+
+    private static final int MAXIMUM_IDLE_PERIOD_COUNT = 3;
 
     private record Key(String directory, String table, int column) {}
 
@@ -45,6 +53,8 @@ public final class ColumnCache {
         private int chunkCount;
         /** How many scans used the whole column, with older ones decayed; 0 if it is not in use. */
         private double scanCount;
+
+        private int idlePeriodCount;
 
         private volatile double bytesPerChunk;
         private volatile double missRate = 1;
@@ -99,7 +109,10 @@ public final class ColumnCache {
         List<ColumnStatistics> statistics = manifest.getSchema().getTable(table).statistics();
         int chunkCount = chunks.getCardinality();
         // Workers hold equal bytes in unequal numbers of chunks.
-        Supplier<Double> rowShare = Suppliers.memoize(() -> chunks.stream().mapToDouble(chunk -> manifest.getRowCount(chunk, table)).sum() / Math.max(1, manifest.getSchema().getTable(table).rowCount()));
+        Supplier<Double> rowShare = Suppliers.memoize(() -> chunks.stream()
+                        .mapToDouble(chunk -> manifest.getRowCount(chunk, table))
+                        .sum()
+                / Math.max(1, manifest.getSchema().getTable(table).rowCount()));
         List<Column> selected = new ArrayList<>();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             Column column = columns.computeIfAbsent(
@@ -107,8 +120,8 @@ public final class ColumnCache {
                     key -> new Column(
                             key.column, (double) statistics.get(key.column).byteCount() / manifest.getChunkCount()));
             if (chunkCount > column.chunkCount) {
-column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
-}
+                column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
+            }
             selected.add(column);
         }
         return selected;
@@ -119,7 +132,8 @@ column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
         boolean due = clock.getAsLong() - selectionNanos > SELECTION_INTERVAL_NANOS;
         for (Column column : used) {
             due |= column.scanCount == 0;
-            column.scanCount = Math.max(column.scanCount, 2 * MINIMUM_SCAN_COUNT);
+            column.scanCount = Math.max(column.scanCount, MINIMUM_SCAN_COUNT);
+            column.idlePeriodCount = 0;
         }
         if (due) {
             selectionNanos = clock.getAsLong();
@@ -152,10 +166,12 @@ column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
     private void selectColumns() {
         List<Column> ranking = columns.values().stream()
                 .filter(column -> column.scanCount > 0)
-                .sorted(Comparator.comparingDouble(
-                        column -> -column.scanCount * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
+                .sorted(Comparator.comparingDouble(column -> -column.scanCount
+                        * Math.pow(column.byteCount, SIZE_EXPONENT)
+                        * (column.admitted ? ADMITTED_COLUMN_FACTOR : 1)))
                 .toList();
-        double usedBytes = ranking.stream().mapToDouble(column -> column.byteCount).sum();
+        double usedBytes =
+                ranking.stream().mapToDouble(column -> column.byteCount).sum();
         long capacity = capacityBytes.getAsLong();
         complete = usedBytes <= COMPLETE_SHARE * capacity;
         double freeBytes = (hasSlowSeeks.getAsBoolean() ? SLOW_SEEK_SHARE : PARTIAL_SHARE) * capacity;
@@ -168,10 +184,13 @@ column.setSize(rowShare.get() * statistics.get(index).byteCount(), chunkCount);
         if (undecayedBytes > 2 * usedBytes) {
             undecayedBytes = 0;
             for (Column column : ranking) {
-column.scanCount = column.scanCount < 2 * MINIMUM_SCAN_COUNT ? 0 : column.scanCount / 2;
-// The next large scan measures the column again, since chunks may have moved to other workers.
-column.chunkCount -= column.chunkCount / 4;
-}
+                column.scanCount = ++column.idlePeriodCount > MAXIMUM_IDLE_PERIOD_COUNT ? 0 : DECAY * column.scanCount;
+                if (column.scanCount == 0) {
+                    column.admitted = false;
+                }
+                // The next large scan measures the column again, since chunks may have moved to other workers.
+                column.chunkCount -= column.chunkCount / 4;
+            }
         }
     }
 }

@@ -190,7 +190,8 @@ final class ColumnScan implements ChunkScan {
             }
         }
         loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
-        List<ColumnCache.Column> columns = store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, new RoaringBitmap());
+        List<ColumnCache.Column> columns =
+                store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, new RoaringBitmap());
         store.columnCache.prepareUse(columns);
         int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {

@@ -42,7 +42,7 @@ final class FileSegment implements PageSource, RangeReader {
         for (Range<Long> range : findMissingRanges(extents).asRanges()) {
             Part part = addPart(range, column.isAdmitted());
             byteCount += part.end() - part.offset();
-            missedBytes += store.isRecurringMiss(part.source()) ? part.end() - part.offset() : 0;
+            missedBytes += store.countsAsMiss(part.source(), column.isAdmitted()) ? part.end() - part.offset() : 0;
         }
         uses.add(new ColumnCache.Use(column, scanCount, byteCount, missedBytes));
     }

@@ -45,8 +45,7 @@ public final class ScanStore {
     public List<ColumnCost> getColumnCosts(ReleaseManifest manifest, ScanDemand demand, RoaringBitmap chunks) {
         List<ColumnCost> costs = new ArrayList<>();
         demand.getAllColumns()
-                .forEach(
-                        (table, columns) -> costs.addAll(columnCache.getColumns(manifest, table, columns, chunks)));
+                .forEach((table, columns) -> costs.addAll(columnCache.getColumns(manifest, table, columns, chunks)));
         return costs;
     }
 
@@ -136,11 +135,10 @@ public final class ScanStore {
         return admitted || mode != ScanMode.AUTO ? Source.DISK_THROUGH_PAGE_CACHE : Source.DISK;
     }
 
-    /** Returns false for a read that fills the cache with a selected column, since later passes do not repeat it. */
-    boolean isRecurringMiss(Source source) {
-        boolean fillsCache =
-                source == Source.DISK_THROUGH_PAGE_CACHE && mode == ScanMode.AUTO && !columnCache.isComplete();
-        return throttle.isLimited() || !source.isResident() && !fillsCache;
+    /** If only some columns are cached, their admission predicts later reads better than the source of this one. */
+    boolean countsAsMiss(Source source, boolean admitted) {
+        boolean isSelective = mode == ScanMode.AUTO && !columnCache.isComplete();
+        return throttle.isLimited() || !(isSelective ? admitted : source.isResident());
     }
 
     private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkVisit, ChunkScan> factory) {

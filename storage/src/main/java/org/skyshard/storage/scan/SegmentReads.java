@@ -37,17 +37,17 @@ public final class SegmentReads implements AutoCloseable {
             long offset,
             @Nullable MemorySegment buffer,
             long usedBytes) {
-void fillBuffer() {
-try {
-if (buffer != null) {
-file.readBuffer(offset, buffer, source == Source.DISK);
-}
-} catch (IOException e) {
-throw file.reportCorruption(e);
-}
-file.byteCounter.accept(usedBytes);
-}
-}
+        void fillBuffer() {
+            try {
+                if (buffer != null) {
+                    file.readBuffer(offset, buffer, source == Source.DISK);
+                }
+            } catch (IOException e) {
+                throw file.reportCorruption(e);
+            }
+            file.byteCounter.accept(usedBytes);
+        }
+    }
 
     private static final int MAXIMUM_CACHED_GAP_BYTES = 32 << 10;
 
@@ -80,6 +80,13 @@ file.byteCounter.accept(usedBytes);
         return totalUsedBytes;
     }
 
+    /** Returns the part of the buffers that {@link #executeRead} fills. */
+    public long getReadBytes() {
+        return reads.stream()
+                .mapToLong(read -> read.buffer == null ? 0 : read.buffer.byteSize())
+                .sum();
+    }
+
     public long getBufferBytes() {
         return bufferBytes;
     }
@@ -88,13 +95,13 @@ file.byteCounter.accept(usedBytes);
     public long executeRead(int index) {
         Read read = reads.get(index);
         long completionNanos = throttle.scheduleReads(read.usedBytes, 1);
-seekCost.beginRead();
-try {
-read.fillBuffer();
-ScanThrottle.waitUntil(completionNanos);
-} finally {
-seekCost.finishRead(read.usedBytes);
-}
+        seekCost.beginRead();
+        try {
+            read.fillBuffer();
+            ScanThrottle.waitUntil(completionNanos);
+        } finally {
+            seekCost.finishRead(read.usedBytes);
+        }
         if (finishedReadCount.incrementAndGet() == reads.size()) {
             completionActions.forEach(Runnable::run);
         }
@@ -105,8 +112,8 @@ seekCost.finishRead(read.usedBytes);
     @Override
     public void close() {
         closed = true;
-buffers.forEach(pool::releaseBuffer);
-buffers.clear();
+        buffers.forEach(pool::releaseBuffer);
+        buffers.clear();
         reads.clear();
     }
 
@@ -171,11 +178,11 @@ buffers.clear();
             usedBytes += part.end - part.offset;
         }
         totalUsedBytes += usedBytes;
-Read read = new Read(file, source, offset, buffer, usedBytes);
-if (!source.isResident() || throttle.isLimited()) {
-reads.add(read);
-} else {
-read.fillBuffer();
+        Read read = new Read(file, source, offset, buffer, usedBytes);
+        if (!source.isResident() || throttle.isLimited()) {
+            reads.add(read);
+        } else {
+            read.fillBuffer();
         }
     }
 }

@@ -7,27 +7,27 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.DataType;
 import org.skyshard.storage.SampleRelease;
+import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.scan.ColumnCache.Column;
 
 class ColumnCacheTest {
-    private static final int CHUNK_COUNT = 50;
-
+    private int chunkCount;
     private long capacityBytes;
     private long nanos;
     private final ColumnCache cache = new ColumnCache(() -> capacityBytes, () -> false, () -> nanos);
 
     @Test
     void keepsTheColumnOfTheMostScansThroughOtherScansUntilItsUseEnds(@TempDir Path root) {
+        ReleaseManifest manifest = new SampleRelease(root, DataType.BIGINT).manifest;
+        chunkCount = manifest.getChunkCount();
         List<Column> columns = cache.getColumns(
-                new SampleRelease(root, DataType.BIGINT).manifest,
-                "star",
-                BitSet.valueOf(new long[] {0b110}),
-                CHUNK_COUNT);
+                manifest, "star", BitSet.valueOf(new long[] {0b110}), RoaringBitmap.bitmapOfRange(0, chunkCount));
         Column ra = columns.getFirst();
         Column dec = columns.getLast();
-        capacityBytes = Math.round(2 * CHUNK_COUNT * ra.getBytesPerChunk());
+        capacityBytes = Math.round(2 * chunkCount * ra.getBytesPerChunk());
         scanColumn(ra, 1, 8);
         assertThat(cache.isComplete()).isTrue();
 
@@ -44,9 +44,22 @@ class ColumnCacheTest {
         assertThat(cache.isComplete()).isTrue();
     }
 
+    @Test
+    void sizesAColumnByTheRowsOfTheScannedChunks(@TempDir Path root) {
+        ReleaseManifest manifest = new SampleRelease(root, DataType.BIGINT).manifest;
+        var table = manifest.getSchema().getTable("star");
+        double rowBytes = (double) table.statistics().get(1).byteCount() / table.rowCount();
+        Column column = cache.getColumns(
+                        manifest, "star", BitSet.valueOf(new long[] {0b10}), RoaringBitmap.bitmapOf(0, 1))
+                .getFirst();
+        assertThat(Math.round(2 * column.getBytesPerChunk() / rowBytes))
+                .isEqualTo(manifest.getRowCount(0, "star") + manifest.getRowCount(1, "star"))
+                .isNotEqualTo(2 * table.rowCount() / manifest.getChunkCount());
+    }
+
     private void scanColumn(Column column, int passCount, int scanCount) {
-        for (int visit = 0; visit < passCount * CHUNK_COUNT; visit++) {
-            nanos += 100_000_000;
+        for (int visit = 0; visit < passCount * chunkCount; visit++) {
+            nanos += 5_000_000_000L / chunkCount;
             cache.prepareUse(List.of(column));
             cache.recordUses(List.of(new ColumnCache.Use(column, scanCount, Math.round(column.getBytesPerChunk()), 0)));
         }

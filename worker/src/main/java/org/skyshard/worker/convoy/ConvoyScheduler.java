@@ -2,11 +2,13 @@ package org.skyshard.worker.convoy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import com.google.common.collect.EvictingQueue;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.protocol.ExpediteRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
@@ -26,6 +29,7 @@ import org.skyshard.storage.scan.ScanStore;
 import org.skyshard.worker.convoy.StepDispatcher.Work;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ConvoyPolicy;
+import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.Segment;
 import org.skyshard.worker.schedule.Step;
@@ -36,6 +40,8 @@ import org.slf4j.LoggerFactory;
 /** Runs all of a worker's scans: it enters their chunks in a {@link ScanSchedule}, and performs its steps. Thread-safe. */
 public final class ConvoyScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConvoyScheduler.class);
+
+    private static final int REMEMBERED_REQUEST_COUNT = 64;
 
     private final ScanStore store;
     private final ConvoySettings settings;
@@ -48,6 +54,9 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final ScanSchedule schedule;
     /** The tasks that may begin another chunk. */
     private final Set<ScanTask> tasks = new LinkedHashSet<>();
+
+    /** A request can arrive before its task. */
+    private final Queue<ExpediteRequest> expediteRequests = EvictingQueue.create(REMEMBERED_REQUEST_COUNT);
 
     private final Map<Visit, VisitRun> runs = new HashMap<>();
     private final Map<ConvoyKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
@@ -85,12 +94,21 @@ public final class ConvoyScheduler implements AutoCloseable {
                 return;
             }
             task.requestChunks();
+            expediteRequests.forEach(task::expediteIfNamed);
             detachIfFullyScheduled(task);
         });
         running.setStopListener(() -> dispatcher.runLocked(() -> {
             task.listParts().forEach(schedule::cancelRequest);
             detachIfFullyScheduled(task);
         }));
+    }
+
+    /** Runs a scan ahead of its convoy. */
+    public void expediteScan(ExpediteRequest request) {
+        dispatcher.runLocked(() -> {
+            expediteRequests.add(request);
+            tasks.forEach(task -> task.expediteIfNamed(request));
+        });
     }
 
     /** Gives up, for all queries together, some of the chunks of which the successor has a replica, and returns their count. */
@@ -104,6 +122,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                             .selectYieldedChunks(
                                     request.getManifestHash(), candidates, request.getSuccessorBacklogNanos());
             boolean lasting = !request.getForced()
+                    && schedule.isEarlyInPass()
                     && Backlogs.isLasting(schedule.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
             for (ScanTask task : List.copyOf(tasks)) {
                 RoaringBitmap chunks = task.reader.manifest().getHash().equals(request.getManifestHash())
@@ -197,6 +216,9 @@ public final class ConvoyScheduler implements AutoCloseable {
                 sharedScans.computeIfAbsent(
                         visit.getKey(), _ -> new SharedScan[settings.limits().threadCount()]));
         runs.put(visit, run);
+        for (ScanRequest rider : visit.getExpeditedLeaders()) {
+            dispatcher.runAfterRelease(((TaskPart) rider).task.running::reportExpedited);
+        }
         run.riders.forEach(rider -> detachIfFullyScheduled(rider.getTask()));
         return _ -> performStep(visit, run, () -> schedule.finishOpen(visit, new long[0]), () -> {
             long[] segmentBytes = run.openScan();
@@ -205,11 +227,12 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private Work createPlanWork(Segment segment, VisitRun run) {
-        return _ -> performStep(segment.visit, run, () -> schedule.finishPlan(segment, 0, 0, 0), () -> {
+        return _ -> performStep(segment.visit, run, () -> schedule.finishPlan(segment, 0, 0, 0, 0), () -> {
             ScanSegment plan = run.planSegment(segment.index);
             return () -> schedule.finishPlan(
                     segment,
                     plan.reads().getBufferBytes(),
+                    plan.reads().getReadBytes(),
                     plan.reads().getReadCount(),
                     plan.slices().size());
         });

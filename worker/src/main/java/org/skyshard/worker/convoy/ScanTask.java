@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.protocol.ExpediteRequest;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.plan.Stage;
@@ -94,6 +95,13 @@ final class ScanTask {
             late.continueTrial();
         }
         return removed;
+    }
+
+    void expediteIfNamed(ExpediteRequest request) {
+        if (request.getStageId() == running.getRequest().getStageId()
+                && request.getQueryId().equals(running.getRequest().getQuery().getId())) {
+            listParts().forEach(convoys::expediteRequest);
+        }
     }
 
     boolean needsVisit() {

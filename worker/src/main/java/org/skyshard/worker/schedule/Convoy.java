@@ -19,14 +19,19 @@ final class Convoy {
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MINIMUM_GATHERED_REQUEST_COUNT = 3;
+    private static final int MAXIMUM_REGIONAL_REQUEST_COUNT = 8;
     private static final int AVERAGED_VISIT_COUNT = 16;
     /** Chunks differ in size, so only a visit that takes this multiple of the average raises the backlog before it ends. */
     private static final double OVERDUE_VISIT_RATIO = 4;
 
     /** After a segment that needed the disk, this many must need none before the convoy counts as cached again. */
     private static final int CACHED_SEGMENT_COUNT = 8;
+
+    /** Groups have a token bucket of this share of a pass's disk time, which complete visits refill. */
+    static final double GROUP_BUDGET_SHARE = 0.15;
+
+    private static final double GROUP_REFILL_SHARE = 0.1;
 
     final ConvoyKey key;
     /** The requests with pending chunks, oldest first. */
@@ -49,10 +54,7 @@ final class Convoy {
     private final long creationNanos;
     private int requiredCachedSegmentCount = 1;
     private int nextChunk;
-    /** The size of the request that finished at {@link #departureNanos}; 0 once it has a successor. */
-    private int unreplacedChunkCount;
-
-    private long departureNanos;
+    private double groupNanos;
     private long arrivalNanos;
     private long finishNanos;
     private int finishedVisitCount;
@@ -70,9 +72,6 @@ final class Convoy {
 
     void addRequest(ScanRequest request, long nanos) {
         requests.add(request);
-        if (2 * request.totalChunkCount >= unreplacedChunkCount) {
-            unreplacedChunkCount = 0;
-        }
         arrivalNanos = nanos;
         if (getGatheringNanos(nanos) > 0) {
             // The wait is no part of a visit's duration.
@@ -89,11 +88,6 @@ final class Convoy {
         return requests.size() < MINIMUM_GATHERED_REQUEST_COUNT || !key.readsChildren() && isCached()
                 ? 0
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
-    }
-
-    /** Returns false if a finished request was not followed by one of similar size, as it is while scans are queued. */
-    boolean expectsRequests(long nanos) {
-        return unreplacedChunkCount == 0 || nanos - departureNanos < SUCCESSOR_TIMEOUT_NANOS;
     }
 
     boolean canBeginVisit(long nanos) {
@@ -114,10 +108,31 @@ final class Convoy {
         return request.findNextChunk(nextChunk);
     }
 
+    /** Returns whether recent groups took less than their share of a pass whose visits take {@code visitNanos} on the disk. */
+    boolean hasGroupBudget(double visitNanos) {
+
+        double budgetNanos = GROUP_BUDGET_SHARE * getPassChunkCount() * visitNanos;
+        // Urgent groups exceed the budget, but must not use up that of later passes.
+        groupNanos = Math.min(groupNanos, 2 * budgetNanos);
+        return groupNanos < budgetNanos;
+    }
+
+    /** Returns the requests for a small part of the pass; none if they are many, as after a transfer of chunks. */
+    List<ScanRequest> listRegionalRequests() {
+        int maximumChunkCount = getPassChunkCount() / 4;
+        List<ScanRequest> regional = requests.stream()
+                .filter(request -> request.totalChunkCount <= maximumChunkCount)
+                .toList();
+        return regional.size() > MAXIMUM_REGIONAL_REQUEST_COUNT ? List.of() : regional;
+    }
+
     void beginVisit(Visit visit) {
-        if (visit.proposal.complete()) {
+        if (visit.proposal.group().isEmpty()) {
             nextChunk = visit.chunk + 1;
             visit.riders.forEach(rider -> rider.completeVisitCount++);
+            groupNanos = Math.max(0, groupNanos - GROUP_REFILL_SHARE * visit.proposal.diskNanos());
+        } else {
+            groupNanos += visit.proposal.diskNanos();
         }
         openVisitCount++;
         proposal = null;
@@ -131,12 +146,6 @@ final class Convoy {
 
     void finishVisit(Visit visit, long nanos) {
         openVisitCount--;
-        for (ScanRequest rider : visit.riders) {
-            if (!rider.hasUnfinishedChunks() && rider.totalChunkCount > 2 * unreplacedChunkCount) {
-                unreplacedChunkCount = rider.totalChunkCount;
-                departureNanos = nanos;
-            }
-        }
         finishedVisitCount = Math.min(finishedVisitCount + 1, AVERAGED_VISIT_COUNT);
         nanosPerVisit += (Math.max(0, nanos - finishNanos) - nanosPerVisit) / finishedVisitCount;
         executionNanosPerVisit += (visit.executionNanos - executionNanosPerVisit) / finishedVisitCount;
@@ -208,6 +217,13 @@ final class Convoy {
                     .forEach(candidate -> yielded.add(candidate.chunk()));
         }
         return yielded;
+    }
+
+    private int getPassChunkCount() {
+        return requests.stream()
+                .mapToInt(request -> request.totalChunkCount)
+                .max()
+                .orElse(0);
     }
 
     private long countRiders(int chunk) {

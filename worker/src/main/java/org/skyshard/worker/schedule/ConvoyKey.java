@@ -30,7 +30,7 @@ public record ConvoyKey(
         return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, newTier, cachedColumns);
     }
 
-    ConvoyKey withCachedColumns() {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, tier, true);
+    ConvoyKey withCachedColumns(boolean cached) {
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, tier, cached);
     }
 }

@@ -17,7 +17,7 @@ import org.skyshard.storage.scan.ColumnCost;
  * @param agingSlowdown the multiple of its time alone at which a request's weight has doubled
  */
 public record ConvoyPolicy(double groupAdvantage, double progressExponent, double agingSlowdown) {
-    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(1.7, 0.5, 27);
+    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(1.4, 0.5, 30);
 
     /** Aging is steep, so that it costs no sharing before it is due, and overcomes any priority soon afterwards. */
     private static final int AGING_EXPONENT = 10;
@@ -25,7 +25,9 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     /** Above 1, since the scans that follow short ones can then still share the reads of long ones. */
     private static final double PRIORITY_EXPONENT = 1.5;
 
-    private static final double TOLERATED_MEDIAN_RATIO = 1.5;
+    private static final double TOLERATED_MEDIAN_RATIO = 1.6;
+    /** A request needs about 30 times its weight to leave the pass by itself, so that aging starts earlier. */
+    private static final double GROUP_AGING_SHARE = 0.7;
 
     /** A request that needs more of a complete visit's disk time than this takes under three times as long by riding it. */
     private static final double MAXIMUM_GROUP_SHARE = 0.35;
@@ -33,16 +35,22 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     private static final double COMPATIBLE_SHARE = 0.3;
     /** If the processors limit a visit, leaving riders out saves nothing and repeats shared work later. */
     private static final double MINIMUM_DISK_SHARE = 0.67;
-    /** Finishing a group early saves reads only if its successors then share the remaining visits. */
-    private static final double NO_SUCCESSOR_FACTOR = 2.5;
+    /** Beyond the convoy's budget, a group needs this multiple of the advantage. */
+    private static final double NO_BUDGET_FACTOR = 2.5;
 
-    /**
-     * A group finishes early only if all workers form it. They agree on the requests that have just arrived, but not on their
-     * later progress, so a request counts less for a group once it has ridden this share of a pass.
-     */
+    /** A request that has ridden more than this share of a pass gains little from a group. */
     private static final double NEW_REQUEST_PROGRESS = 0.2;
+    /** Such a request counts this much for a group. So does one that is not leading, since a group must form on all workers. */
+    private static final double FOLLOWER_FACTOR = 0.2;
 
-    private static final double OLD_REQUEST_FACTOR = 0.3;
+    /** A group repeats at most this share of its reads for a member that arrived late. */
+    private static final double LATE_MEMBER_SHARE = 0.2;
+
+    /** A smaller group counts less, since it looks efficient only until the convoy has filled. */
+    private static final double SMALL_GROUP_SIZE = 3;
+
+    /** A regional scan costs few repeated reads, so every worker runs it ahead by itself. */
+    private static final double REGIONAL_FACTOR = 8;
 
     private static final int MAXIMUM_CANDIDATE_COUNT = 12;
     /** Scanning a cached column takes about this share of the time of reading it. */
@@ -52,19 +60,22 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
 
     /**
      * @param nanos the visit's time on the disk or on the scan threads, whichever is longer
-     * @param complete whether all requests that need the chunk ride
+     * @param group the riders that run ahead of the pass; empty if all requests that need the chunk ride
      */
-    record Proposal(int chunk, List<ScanRequest> riders, int columnCount, double nanos, boolean complete) {}
+    record Proposal(
+            int chunk,
+            List<ScanRequest> riders,
+            int columnCount,
+            double diskNanos,
+            double nanos,
+            List<ScanRequest> group) {}
 
     /** The convoy must have a request. */
     Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
         List<ScanRequest> requests = convoy.requests;
         // If all requests have waited long, serving the oldest by themselves would make all wait longer still.
-        double medianSlowdown = Quantiles.median()
-                .computeInPlace(requests.stream()
-                        .mapToDouble(request -> computeSlowdown(request, disk, nanos))
-                        .toArray());
-        double toleratedSlowdown = Math.max(agingSlowdown, TOLERATED_MEDIAN_RATIO * medianSlowdown);
+        double toleratedSlowdown = GROUP_AGING_SHARE
+                * Math.max(agingSlowdown, TOLERATED_MEDIAN_RATIO * computeMedianSlowdown(requests, disk, nanos));
         double[] weights = requests.stream()
                 .mapToDouble(
                         request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown))
@@ -81,24 +92,30 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
                         candidate -> all.selectPending(candidate).sumWeights(this::computeProgressFactor)))
                 .orElseThrow();
         RiderSet complete = all.selectPending(chunk);
-        Proposal proposal = createProposal(convoy, chunk, complete, true);
+        Proposal proposal = createProposal(convoy, chunk, complete, List.of());
         if (complete.getDiskNanos() < MINIMUM_DISK_SHARE * proposal.nanos) {
             return proposal;
         }
-        double advantage = groupAdvantage * (convoy.expectsRequests(nanos) ? 1 : NO_SUCCESSOR_FACTOR);
-        return proposeGroup(convoy, chunk, all, complete, advantage).orElse(proposal);
+        
+        return proposeGroup(convoy, chunk, all, complete).orElse(proposal);
     }
 
     /** Returns the weight that the proposed visit serves, relative to its time. */
     double computePriority(Proposal proposal, DiskModel disk, long nanos) {
+        // A few aged riders must not let a long visit preempt all short ones.
+        double age = computeMedianSlowdown(proposal.riders, disk, nanos) / agingSlowdown;
         double weight = 0;
         for (ScanRequest rider : proposal.riders) {
-            weight += rider.isCancelled()
-                    ? 0
-                    : computeProgressFactor(rider)
-                            * computeWeight(rider, computeSlowdown(rider, disk, nanos) / agingSlowdown);
+            weight += rider.isCancelled() ? 0 : computeProgressFactor(rider) * computeWeight(rider, age);
         }
         return weight / Math.pow(proposal.nanos, PRIORITY_EXPONENT);
+    }
+
+    private static double computeMedianSlowdown(List<ScanRequest> requests, DiskModel disk, long nanos) {
+        return Quantiles.median()
+                .computeInPlace(requests.stream()
+                        .mapToDouble(request -> computeSlowdown(request, disk, nanos))
+                        .toArray());
     }
 
     /** Returns the request's age, relative to the time that it would take alone. */
@@ -121,33 +138,52 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     }
 
     /** Each request defines a group: itself and the requests that need little more from the disk. */
-    private static Optional<Proposal> proposeGroup(
-            Convoy convoy, int nextChunk, RiderSet all, RiderSet complete, double advantage) {
+    private Optional<Proposal> proposeGroup(
+            Convoy convoy, int nextChunk, RiderSet all, RiderSet complete) {
         double addedNanos = COMPATIBLE_SHARE * all.getDiskNanos() / all.getRiderCount();
+        double minimumWeight =
+                Math.min(SMALL_GROUP_SIZE, all.getRiderCount() - 1) * all.getWeight() / all.getRiderCount();
+        List<ScanRequest> regional = convoy.listRegionalRequests();
+double affordableNanos = convoy.hasGroupBudget(all.getDiskNanos()) ? Convoy.GROUP_BUDGET_SHARE * all.getDiskNanos() : 0;
         Proposal best = null;
         double bestRate = 0;
         for (int index = 0; index < all.getRiderCount(); index++) {
+            ScanRequest request = convoy.requests.get(index);
             RiderSet first = all.selectRider(index);
-            if (first.getDiskNanos() <= MAXIMUM_GROUP_SHARE * complete.getDiskNanos()) {
-                int chunk = convoy.requests.get(index).findNextChunk(nextChunk);
-                RiderSet group = all.selectCompatible(first, addedNanos).selectPending(chunk);
-                double weight = group.sumWeights(
-                        rider -> rider.completeVisitCount <= NEW_REQUEST_PROGRESS * rider.totalChunkCount
-                                ? 1
-                                : OLD_REQUEST_FACTOR);
-                double rate = weight / (1 + group.getDiskNanos());
-                double otherRate = (all.getWeight() - group.getWeight()) / all.getDiskNanos();
-                if (rate > Math.max(bestRate, advantage * otherRate)) {
-                    bestRate = rate;
-                    best = createProposal(convoy, chunk, group, false);
-                }
+            if (first.getDiskNanos() > MAXIMUM_GROUP_SHARE * complete.getDiskNanos()) {
+                continue;
+            }
+            int chunk = request.findNextChunk(nextChunk);
+            RiderSet riders = all.selectCompatible(first, addedNanos).selectPending(chunk);
+            double rate = riders.sumWeights(this::computeProgressFactor) / (1 + riders.getDiskNanos());
+            double otherRate = (all.getWeight() - first.getWeight()) / all.getDiskNanos();
+            double advantage = groupAdvantage * (riders.getDiskNanos() <= affordableNanos || all.getRiderCount() == 2 ? 1 : NO_BUDGET_FACTOR);
+double sizeFactor = Math.min(1, riders.getWeight() / minimumWeight);
+            boolean efficient = sizeFactor
+                            * riders.sumWeights(
+                                    rider -> regional.contains(rider) ? REGIONAL_FACTOR : getGroupFactor(rider))
+                    > advantage * otherRate * riders.getDiskNanos();
+            if (rate > bestRate && (efficient || request.expedited)) {
+                // Riders with more chunks left share the reads, but do not finish with the group.
+                double chunkLimit = request.unfinishedChunkCount + LATE_MEMBER_SHARE * request.totalChunkCount;
+                List<ScanRequest> group = riders.getRequests().stream()
+                        .filter(rider -> rider.expedited || efficient && rider.unfinishedChunkCount <= chunkLimit)
+                        .toList();
+                bestRate = rate;
+                best = createProposal(convoy, chunk, riders, group);
             }
         }
         return Optional.ofNullable(best);
     }
 
-    private static Proposal createProposal(Convoy convoy, int chunk, RiderSet riders, boolean complete) {
+    private static double getGroupFactor(ScanRequest request) {
+        return request.leading && request.completeVisitCount <= NEW_REQUEST_PROGRESS * request.totalChunkCount
+                ? 1
+                : FOLLOWER_FACTOR;
+    }
+
+    private static Proposal createProposal(Convoy convoy, int chunk, RiderSet riders, List<ScanRequest> group) {
         double nanos = Math.max(riders.getDiskNanos(), convoy.estimateProcessorNanos(riders.getRiderCount()));
-        return new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), nanos, complete);
+        return new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), riders.getDiskNanos(), nanos, group);
     }
 }

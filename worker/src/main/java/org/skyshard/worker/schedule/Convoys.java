@@ -10,6 +10,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** The pending chunks of all requests, grouped into convoys. A convoy exists while it has a pending chunk or a visit. */
 public final class Convoys {
     private static final int MAXIMUM_TIER = 2;
+    private static final double LONG_PASS_NANOS = 3e9;
 
     private final Map<ConvoyKey, Convoy> convoys = new LinkedHashMap<>();
     private final int threadCount;
@@ -29,7 +30,7 @@ public final class Convoys {
         }
         if (!request.hasPendingChunks()) {
             if (request.key.tier() == 0 && request.isMostlyCached()) {
-                request.key = request.key.withCachedColumns();
+                request.key = request.key.withCachedColumns(true);
             }
             joinConvoy(request);
         }
@@ -54,6 +55,13 @@ public final class Convoys {
         return removed;
     }
 
+    public void expediteRequest(ScanRequest request) {
+        request.expedited = true;
+        if (request.hasPendingChunks()) {
+            getConvoy(request).proposal = null;
+        }
+    }
+
     public boolean hasConvoy(ConvoyKey key) {
         return convoys.containsKey(key);
     }
@@ -74,6 +82,12 @@ public final class Convoys {
 
     Collection<Convoy> getAll() {
         return convoys.values();
+    }
+
+    /** Returns whether a request of this convoy, or one whose columns another worker has not cached, would wait long for the disk. */
+    boolean hasLongPass(ConvoyKey key) {
+        Convoy convoy = convoys.get(key.withCachedColumns(false));
+        return convoy != null && convoy.estimateDiskBacklogNanos(disk) > LONG_PASS_NANOS;
     }
 
     void removeIfUnused(Convoy convoy) {

@@ -10,6 +10,7 @@ public class ScanRequest {
 
     final List<ColumnCost> columns;
     final int totalChunkCount;
+    final boolean leading;
     final long startNanos;
     final RoaringBitmap pendingChunks = new RoaringBitmap();
     final TaskCost cost = new TaskCost();
@@ -19,14 +20,20 @@ public class ScanRequest {
     int unfinishedChunkCount;
     /** The visits that it shared with all other requests for the chunk. */
     int completeVisitCount;
+    /** Whether the scan runs ahead of its convoy on all workers. */
+    boolean expedited;
 
     private volatile boolean cancelled;
 
-    /** @param totalChunkCount the chunks of the whole scan on this worker */
-    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, int totalChunkCount, long startNanos) {
+    /**
+     * @param totalChunkCount the chunks of the whole scan on this worker
+     * @param leading whether this worker decides for all workers if the scan runs ahead of its convoy
+     */
+    public ScanRequest(ConvoyKey key, List<ColumnCost> columns, int totalChunkCount, boolean leading, long startNanos) {
         this.key = key;
         this.columns = columns;
         this.totalChunkCount = totalChunkCount;
+        this.leading = leading;
         this.startNanos = startNanos;
     }
 

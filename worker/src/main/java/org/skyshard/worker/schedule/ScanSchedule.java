@@ -105,6 +105,14 @@ public final class ScanSchedule {
         return Math.round(Math.max(processorNanos, diskNanos));
     }
 
+    /** Returns false once the oldest request has run for longer than the backlog. Backlogs differ most by chance near their end. */
+    public boolean isEarlyInPass() {
+        long earliestStartNanos = clock.getAsLong() - estimateBacklogNanos();
+        return convoys.getAll().stream()
+                .flatMap(convoy -> convoy.requests.stream())
+                .allMatch(request -> request.startNanos - earliestStartNanos >= 0);
+    }
+
     /** Returns the next step that may wait for the disk. The caller runs all such steps at once. */
     public @Nullable Step pollDiskStep() {
         long nanos = clock.getAsLong();
@@ -154,7 +162,7 @@ public final class ScanSchedule {
     }
 
     /** @param sliceCount positive, unless the visit is aborted */
-    public void finishPlan(Segment segment, long bufferBytes, int readCount, int sliceCount) {
+    public void finishPlan(Segment segment, long bufferBytes, long readBytes, int readCount, int sliceCount) {
         Visit visit = segment.visit;
         preparingStepCount--;
         readAhead.setBufferBytes(segment, bufferBytes);
@@ -163,7 +171,7 @@ public final class ScanSchedule {
         segment.sliceCount = sliceCount;
         visit.planning = false;
         if (!visit.aborted) {
-            visit.recordReads(readCount, bufferBytes);
+            visit.recordReads(readCount, readBytes);
         }
         finishStep(segment);
     }
@@ -289,6 +297,12 @@ public final class ScanSchedule {
     private Step beginVisit(Convoy convoy) {
         updateProposal(convoy);
         Visit visit = new Visit(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
+        List<ScanRequest> leaders = (convoy.key.cachedColumns() ? visit.riders : visit.proposal.group())
+                .stream().filter(rider -> rider.leading && !rider.expedited).toList();
+        if (!leaders.isEmpty() && convoys.hasLongPass(convoy.key)) {
+            leaders.forEach(convoys::expediteRequest);
+            visit.expeditedLeaders = leaders;
+        }
         convoy.beginVisit(visit);
         visits.add(visit);
         preparingStepCount++;

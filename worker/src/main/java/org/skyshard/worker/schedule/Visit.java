@@ -18,6 +18,7 @@ public final class Visit {
     /** The segments that have a slice or read left to finish. */
     final List<Segment> unfinishedSegments = new ArrayList<>();
 
+    List<ScanRequest> expeditedLeaders = List.of();
     double priority;
     boolean opened;
     boolean planning;
@@ -50,10 +51,15 @@ public final class Visit {
         return convoy.key;
     }
 
-    void recordReads(int readCount, long bufferBytes) {
+    /** Returns the leading riders that run ahead of the pass from this visit on. The other workers must follow. */
+    public List<ScanRequest> getExpeditedLeaders() {
+        return expeditedLeaders;
+    }
+
+    void recordReads(int readCount, long readBytes) {
         queuedReadCount += readCount;
         if (readCount > 0) {
-            bytesPerRead = bufferBytes / readCount;
+            bytesPerRead = readBytes / readCount;
             smallReads = bytesPerRead > 0 && bytesPerRead < ReadOrder.BALANCED_READ_BYTES;
             convoy.smallReads = smallReads;
         }

@@ -131,7 +131,7 @@ class ScanScheduleTest {
         ScanSchedule schedule = new ScanSchedule(new ScheduleLimits(2, 4, 640 << 20), ConvoyPolicy.DEFAULT, () -> 0);
         schedule.getConvoys()
                 .addChunks(
-                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 100, 0),
+                        new ScanRequest(KEY, List.copyOf(createColumns(50, 6e7)), 100, true, 0),
                         RoaringBitmap.bitmapOfRange(0, 100));
         long[] segmentBytes = new long[100];
         Arrays.fill(segmentBytes, 30_000_000);
@@ -139,7 +139,7 @@ class ScanScheduleTest {
         for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
             switch (step) {
                 case Step.Open(Visit visit) -> schedule.finishOpen(visit, segmentBytes);
-                case Step.Plan(Segment segment) -> schedule.finishPlan(segment, segmentBytes[0], 50, 2);
+                case Step.Plan(Segment segment) -> schedule.finishPlan(segment, segmentBytes[0], segmentBytes[0], 50, 2);
                 default -> readChunks.add(((Step.Read) step).segment().visit.chunk);
             }
         }
@@ -167,9 +167,12 @@ class ScanScheduleTest {
         assertThat((double) simulation.getNanos() / passNanos).isLessThan(6.5);
     }
 
-    @Test
-    void runsAGroupWithCommonColumnsAndACachedScanAheadOfThePass() {
+    @ParameterizedTest
+    @CsvSource({"true, false, 1", "false, false, 20", "false, true, 1"})
+    void runsAGroupAheadOfThePassOnlyIfTheLeadingWorkerDoes(
+            boolean leading, boolean expedited, double groupColumnCount) {
         SimulatedWorker worker = createWorker(simulation, 20);
+        worker.leading = leading;
         RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
         List<Column> columns = createColumns(21, 3e6);
         Column cachedColumn = new Column("cached", 9e6, 0);
@@ -178,10 +181,16 @@ class ScanScheduleTest {
                         worker.addRequest(KEY, List.of(cachedColumn, columns.get(Math.min(index, 20))), chunks, 1e6))
                 .toList();
         Request cached = worker.addRequest(KEY, List.of(cachedColumn), chunks, 1e6);
+        List<Request> reported = new ArrayList<>();
+        requests.forEach(request -> request.expediteListener = () -> reported.add(request));
+        if (expedited) {
+            worker.expediteRequest(requests.getLast());
+        }
         simulation.runUntilIdle();
         double columnNanos = 20 * 3e6 * NANOS_PER_BYTE;
         assertThat(cached.elapsedNanos / columnNanos).isBetween(0.0, 0.2);
-        assertThat(requests.getLast().elapsedNanos / columnNanos).isBetween(1.0, 2.0);
+        assertThat(requests.getLast().elapsedNanos / columnNanos).isBetween(groupColumnCount, groupColumnCount + 1.5);
+        assertThat(reported).isEqualTo(leading ? requests.subList(20, 26) : List.of());
         assertThat(simulation.getNanos() / columnNanos).isBetween(20.5, 21.5);
     }
 

@@ -18,6 +18,7 @@ final class SimulatedWorker {
     private static final ScanSizes SIZES = LIMITS.getScanSizes();
     private static final double NANOS_PER_READ = 1e9 / 3000;
     private static final double BURST_NANOS = 20e6;
+    private static final double MESSAGE_NANOS = 30e6;
     private static final double READ_BYTES = 896 << 10;
 
     record Column(String name, double getBytesPerChunk, double getMissRate) implements ColumnCost {}
@@ -27,10 +28,17 @@ final class SimulatedWorker {
         final RoaringBitmap executedChunks = new RoaringBitmap();
         final RoaringBitmap failedChunks = new RoaringBitmap();
         Runnable finishListener = () -> {};
+        Runnable expediteListener = () -> {};
         long elapsedNanos = -1;
 
-        Request(ConvoyKey key, List<Column> columns, int chunkCount, double processorNanosPerChunk, long nanos) {
-            super(key, List.copyOf(columns), chunkCount, nanos);
+        Request(
+                ConvoyKey key,
+                List<Column> columns,
+                int chunkCount,
+                boolean leading,
+                double processorNanosPerChunk,
+                long nanos) {
+            super(key, List.copyOf(columns), chunkCount, leading, nanos);
             this.processorNanosPerChunk = processorNanosPerChunk;
         }
     }
@@ -47,6 +55,7 @@ final class SimulatedWorker {
     }
 
     final ScanSchedule schedule;
+    boolean leading = true;
     double failureProbability;
     double readBytes;
     double diskNanos;
@@ -71,11 +80,16 @@ final class SimulatedWorker {
     }
 
     Request addRequest(ConvoyKey key, List<Column> columns, RoaringBitmap chunks, double processorNanosPerChunk) {
-        Request request =
-                new Request(key, columns, chunks.getCardinality(), processorNanosPerChunk, simulation.getNanos());
+        Request request = new Request(
+                key, columns, chunks.getCardinality(), leading, processorNanosPerChunk, simulation.getNanos());
         schedule.getConvoys().addChunks(request, chunks);
         startSteps();
         return request;
+    }
+
+    void expediteRequest(Request request) {
+        schedule.getConvoys().expediteRequest(request);
+        startSteps();
     }
 
     void startSteps() {
@@ -100,6 +114,9 @@ final class SimulatedWorker {
     private void startStep(Step step, Runnable releaseThread) {
         switch (step) {
             case Step.Open(Visit visit) -> {
+                visit.getExpeditedLeaders()
+                        .forEach(rider ->
+                                simulation.runAfter(MESSAGE_NANOS, () -> ((Request) rider).expediteListener.run()));
                 long[] segmentBytes = openVisit(visit);
                 finishAfter(visits.get(visit).readCount == 0 ? 5e4 : 2e6, releaseThread, () -> {
                     injectFailure(visit);
@@ -112,7 +129,12 @@ final class SimulatedWorker {
                         segment,
                         1e5,
                         releaseThread,
-                        () -> schedule.finishPlan(segment, (long) state.diskBytes, state.readCount, state.sliceCount));
+                        () -> schedule.finishPlan(
+                                segment,
+                                (long) state.diskBytes,
+                                (long) state.diskBytes,
+                                state.readCount,
+                                state.sliceCount));
             }
             case Step.Read(Segment segment, int _) -> {
                 VisitState state = visits.get(segment.visit);

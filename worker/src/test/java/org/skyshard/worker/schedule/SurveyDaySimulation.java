@@ -123,6 +123,7 @@ final class SurveyDaySimulation {
         for (int index = 0; index < workerCount; index++) {
             workers.add(new SimulatedWorker(
                     simulation, policy, random.doubles(CHUNK_COUNT, 0.4, 1.6).toArray()));
+            workers.getLast().leading = index == 0;
         }
         List<Scan> list = new ArrayList<>();
         for (int index = 0; index < scanCount; index++) {
@@ -182,17 +183,20 @@ final class SurveyDaySimulation {
         long startNanos = simulation.getNanos();
         AtomicInteger remainingCount = new AtomicInteger(workers.size());
         ConvoyKey key = new ConvoyKey("", "object", scan.readsChildren, false, false, 0);
+        List<Runnable> expediteActions = new ArrayList<>();
         for (SimulatedWorker worker : workers) {
-            worker.addRequest(key, scan.columns, RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), processorNanos)
-                            .finishListener =
-                    () -> {
-                        if (remainingCount.decrementAndGet() == 0) {
-                            simulation.runAfter(DELIVERY_NANOS, () -> {
-                                slowdowns.add((simulation.getNanos() - startNanos) / aloneNanos);
-                                submitScan();
-                            });
-                        }
-                    };
+            var request =
+                    worker.addRequest(key, scan.columns, RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), processorNanos);
+            expediteActions.add(() -> worker.expediteRequest(request));
+            request.expediteListener = () -> expediteActions.forEach(Runnable::run);
+            request.finishListener = () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    simulation.runAfter(DELIVERY_NANOS, () -> {
+                        slowdowns.add((simulation.getNanos() - startNanos) / aloneNanos);
+                        submitScan();
+                    });
+                }
+            };
         }
     }
 }
