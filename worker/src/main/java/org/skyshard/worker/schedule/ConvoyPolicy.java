@@ -26,8 +26,8 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     private static final double PRIORITY_EXPONENT = 1.5;
 
     private static final double TOLERATED_MEDIAN_RATIO = 1.6;
-    /** A request needs about 30 times its weight to leave the pass by itself, so that aging starts earlier. */
-    private static final double GROUP_AGING_SHARE = 0.7;
+    /** Requests that leave a pass one by one delay each other as long as the pass would, so they age later for that. */
+    private static final double GROUP_AGING_FACTOR = 1.6;
 
     /** A request that needs more of a complete visit's disk time than this takes under three times as long by riding it. */
     private static final double MAXIMUM_GROUP_SHARE = 0.35;
@@ -74,7 +74,7 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
         List<ScanRequest> requests = convoy.requests;
         // If all requests have waited long, serving the oldest by themselves would make all wait longer still.
-        double toleratedSlowdown = GROUP_AGING_SHARE
+        double toleratedSlowdown = GROUP_AGING_FACTOR
                 * Math.max(agingSlowdown, TOLERATED_MEDIAN_RATIO * computeMedianSlowdown(requests, disk, nanos));
         double[] weights = requests.stream()
                 .mapToDouble(
