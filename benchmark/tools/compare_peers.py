@@ -21,7 +21,7 @@ import duckdb
 
 from clickhouse_peer import ClickHousePeer
 from comparison_report import print_classes
-from duckdb_peer import DuckDbPeer
+from duckdb_peer import MINIMUM_LOAD_GIGABYTES, DuckDbPeer
 from launcher import run_benchmark
 from peer_timing import PeerTimer
 from peers import Peer
@@ -93,6 +93,7 @@ def verify_scans(indexes: set[int], catalog: Catalog, run_directory: Path, argum
     if not indexes:
         return {}
     with tempfile.TemporaryDirectory() as temporary, connect_duckdb(":memory:", arguments, Path(temporary)) as connection:
+        connection.execute(f"SET memory_limit = '{max(arguments.memory_gb, MINIMUM_LOAD_GIGABYTES)}GB'")
         create_views(connection, catalog, json.loads((run_directory / "report.json").read_text()))
         return {str(scan["index"]): check_scan(connection, scan, run_directory)
                 for scan in read_records(run_directory / "scans.jsonl") if scan["index"] in indexes}

@@ -1,8 +1,8 @@
 package org.skyshard.worker.convoy;
 
+import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
 import java.util.ArrayList;
-import com.google.common.collect.EvictingQueue;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

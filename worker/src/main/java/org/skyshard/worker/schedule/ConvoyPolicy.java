@@ -17,7 +17,7 @@ import org.skyshard.storage.scan.ColumnCost;
  * @param agingSlowdown the multiple of its time alone at which a request's weight has doubled
  */
 public record ConvoyPolicy(double groupAdvantage, double progressExponent, double agingSlowdown) {
-    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(1.4, 0.5, 30);
+    public static final ConvoyPolicy DEFAULT = new ConvoyPolicy(1.7, 0.5, 30);
 
     /** Aging is steep, so that it costs no sharing before it is due, and overcomes any priority soon afterwards. */
     private static final int AGING_EXPONENT = 10;
@@ -96,7 +96,7 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
         if (complete.getDiskNanos() < MINIMUM_DISK_SHARE * proposal.nanos) {
             return proposal;
         }
-        
+
         return proposeGroup(convoy, chunk, all, complete).orElse(proposal);
     }
 
@@ -138,13 +138,13 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     }
 
     /** Each request defines a group: itself and the requests that need little more from the disk. */
-    private Optional<Proposal> proposeGroup(
-            Convoy convoy, int nextChunk, RiderSet all, RiderSet complete) {
+    private Optional<Proposal> proposeGroup(Convoy convoy, int nextChunk, RiderSet all, RiderSet complete) {
         double addedNanos = COMPATIBLE_SHARE * all.getDiskNanos() / all.getRiderCount();
         double minimumWeight =
                 Math.min(SMALL_GROUP_SIZE, all.getRiderCount() - 1) * all.getWeight() / all.getRiderCount();
         List<ScanRequest> regional = convoy.listRegionalRequests();
-double affordableNanos = convoy.hasGroupBudget(all.getDiskNanos()) ? Convoy.GROUP_BUDGET_SHARE * all.getDiskNanos() : 0;
+        double affordableNanos =
+                convoy.hasGroupBudget(all.getDiskNanos()) ? Convoy.GROUP_BUDGET_SHARE * all.getDiskNanos() : 0;
         Proposal best = null;
         double bestRate = 0;
         for (int index = 0; index < all.getRiderCount(); index++) {
@@ -157,8 +157,9 @@ double affordableNanos = convoy.hasGroupBudget(all.getDiskNanos()) ? Convoy.GROU
             RiderSet riders = all.selectCompatible(first, addedNanos).selectPending(chunk);
             double rate = riders.sumWeights(this::computeProgressFactor) / (1 + riders.getDiskNanos());
             double otherRate = (all.getWeight() - first.getWeight()) / all.getDiskNanos();
-            double advantage = groupAdvantage * (riders.getDiskNanos() <= affordableNanos || all.getRiderCount() == 2 ? 1 : NO_BUDGET_FACTOR);
-double sizeFactor = Math.min(1, riders.getWeight() / minimumWeight);
+            double advantage = groupAdvantage
+                    * (riders.getDiskNanos() <= affordableNanos || all.getRiderCount() == 2 ? 1 : NO_BUDGET_FACTOR);
+            double sizeFactor = Math.min(1, riders.getWeight() / minimumWeight);
             boolean efficient = sizeFactor
                             * riders.sumWeights(
                                     rider -> regional.contains(rider) ? REGIONAL_FACTOR : getGroupFactor(rider))

@@ -139,7 +139,8 @@ class ScanScheduleTest {
         for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
             switch (step) {
                 case Step.Open(Visit visit) -> schedule.finishOpen(visit, segmentBytes);
-                case Step.Plan(Segment segment) -> schedule.finishPlan(segment, segmentBytes[0], segmentBytes[0], 50, 2);
+                case Step.Plan(Segment segment) ->
+                    schedule.finishPlan(segment, segmentBytes[0], segmentBytes[0], 50, 2);
                 default -> readChunks.add(((Step.Read) step).segment().visit.chunk);
             }
         }
