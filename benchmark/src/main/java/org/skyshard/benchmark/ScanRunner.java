@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -28,7 +29,10 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
     private static final long MAXIMUM_SINGLE_FILE_ROW_COUNT = 250_000;
-    private static final int PART_CONNECTION_COUNT = 4;
+    private static final int PART_CONNECTION_COUNT = 6;
+
+    /** Shared by all scans: more streams only lengthen the queue of the client's link, which the lookups use too. */
+    private static final Semaphore PART_CONNECTIONS = new Semaphore(PART_CONNECTION_COUNT, true);
 
     /** {@code seconds} runs from submission to the last byte of the result, and is infinite for a failed scan. */
     record Completion(Scan scan, double seconds, long rowCount, long endNanos) {
@@ -89,9 +93,7 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
             List<Callable<Long>> downloads = new ArrayList<>();
             for (ResultPartList.Part part :
                     RunFiles.MAPPER.readValue(json, ResultPartList.class).parts()) {
-                downloads.add(() -> downloadFile(
-                        client -> client.openResultPart(jobId, part.name(), "parquet", Duration.ZERO),
-                        directory.resolve(part.name())));
+                downloads.add(() -> downloadPart(jobId, part.name(), directory));
             }
             long rowCount = 0;
             for (Future<Long> download : threads.invokeAll(downloads)) {
@@ -100,6 +102,16 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
             return rowCount;
         } catch (IOException | InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
+        }
+    }
+
+    private long downloadPart(String jobId, String name, Path directory) throws InterruptedException {
+        PART_CONNECTIONS.acquire();
+        try {
+            return downloadFile(
+                    client -> client.openResultPart(jobId, name, "parquet", Duration.ZERO), directory.resolve(name));
+        } finally {
+            PART_CONNECTIONS.release();
         }
     }
 
