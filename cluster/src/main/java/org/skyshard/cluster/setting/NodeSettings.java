@@ -286,7 +286,7 @@ public final class NodeSettings {
             "scan.warm_up",
             BOOLEAN,
             WORKER,
-            "true from 1 GB of heap; if bound to loopback, also from 4 cores",
+            "true from 1 GB of heap and 2 cores, or 4 if bound to loopback",
             "Compiles the executor in the background, once the worker holds or receives a release.");
     public static final Setting<Long> SCRUB_BYTES_PER_SECOND = defineSetting(
             "scrub.bytes_per_second",

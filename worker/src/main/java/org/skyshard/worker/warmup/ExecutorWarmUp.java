@@ -27,7 +27,10 @@ public final class ExecutorWarmUp implements AutoCloseable {
      * The default threshold of {@code scan.warm_up} in a local cluster. The warm-up takes about 30 s of processor time, which many small
      * workers on one machine would spend at once, whether or not they later scan.
      */
-    private static final int MIN_CORE_COUNT = 4;
+    private static final int MIN_LOCAL_CORE_COUNT = 4;
+
+    /** On a single core, the warm-up would compete with the first lookups. */
+    private static final int MIN_CORE_COUNT = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorWarmUp.class);
     /** The warm-up's memory is in no budget, so a smaller heap could run out during a load. */
@@ -53,9 +56,10 @@ public final class ExecutorWarmUp implements AutoCloseable {
     public static ExecutorWarmUp startWarmUp(
             NodeConfiguration configuration, Counters counters, FileStore fileStore, Runnable onCompletion) {
         ExecutorWarmUp warmUp = new ExecutorWarmUp(counters, fileStore, onCompletion);
-        boolean isEnabledByDefault = (configuration.coreCount() >= MIN_CORE_COUNT || !configuration.isLocal())
-                && configuration.memoryBytes() >= MIN_HEAP_BYTES
-                && hasOptimizingCompiler();
+        boolean isEnabledByDefault =
+                configuration.coreCount() >= (configuration.isLocal() ? MIN_LOCAL_CORE_COUNT : MIN_CORE_COUNT)
+                        && configuration.memoryBytes() >= MIN_HEAP_BYTES
+                        && hasOptimizingCompiler();
         if (configuration.settings().findValue(NodeSettings.SCAN_WARM_UP).orElse(isEnabledByDefault)) {
             Thread.ofPlatform().daemon().name("warm-up").start(warmUp::runWarmUp);
         }
