@@ -82,8 +82,23 @@ On a quiet machine with 32 cores (Zen 3) and 505 million detections, four runs b
 The first run's excess over the second fell from 5.8 s and 143 processor seconds to 3.5 s and 86. The executor changed in between, and the
 warm-up was not measured alone there. These runs precede the pre-touch of [heap-sizing.md](heap-sizing.md).
 
+## Small dedicated nodes
+The warm-up was off on workers with 2 cores. There, lookups in uncompiled vector code filled the interactive slots, while the compiler that would have
+cured them shared the cores with them. On separate machines, new coordinators also refused 478 lookups as overloaded. Nodes that bind beyond loopback now
+warm up from 2 cores and keep their heap, and a coordinator runs lookups of a few rows. Unlike the scans rejected above, those cost the cluster almost nothing.
+
+Three workers with 2 cores and a coordinator with 4, on an otherwise idle machine with 100,000 cached wide objects; the first 160 scans beside 125 interactive queries per
+second, in three alternating runs. The new build had 25 s for its warm-ups, and also has other changes to lookups ([interactive-lane.md](interactive-lane.md)) and scans.
+
+| | seconds | p99 of one row, ms |
+| --- | --- | --- |
+| 1b0bcfa | 17.0, 15.4, 17.5 | 14,004, 13,938, 13,974 |
+| 274ca48 | 5.5, 5.4, 6.6 | 479, 493, 700 |
+
+On 300 workers with one core, the first run's p99 was 1,474 ms with the workers' warm-up, against 486 ms on an earlier build without it. It stays off there.
+
 ## Not solved
-- The coordinator's first run costs 4 times the normal, and only its planner is warmed.
+- Three quarters of that remaining tail is the wait for the coordinator's processors. Its job code is not warmed.
 - Threads that run profiled code together contend for its counters. A first load took 135 processor seconds on 24 threads
   and 78 on 8, against 25 later; `Math.max` and `Arrays.setAll` led the profile.
 - `cluster start` takes 5 to 8 s here: the metadata member, and then the coordinator's planner and HTTP server, load their classes in turn.

@@ -63,6 +63,13 @@ more cores available to do so.
   descriptors on waiting lookups. It now keeps the sessions and limits its connections, and its outage is 26 to 30 s.
   Run 2 had the longer outage; both exceed the former 15 s.
 
+## After the redesign of recovery
+The harness no longer started: each of its 1,000 metadata sessions created event loops for an interactive lane that it never used, and they exhausted the file
+descriptors. The loops are now created on first use.
+
+The median dispatch then took 201 ms, and `UnitAssigner` was 70% of the samples in `assignUnits`: for each of 200,000 chunks it read the clock, searched a sorted map and asked for the
+worker's health. It now asks once for each worker. The next run had a median of 145 ms. These were single runs, at load averages of about 40 and 55.
+
 ## Left
 - Heartbeats are per task: 50,000 per second. One for each connection would divide that by the number of scans.
 - ZooKeeper needs about 1.5 kB of heap for each job. Finished jobs could move to replicated files.
