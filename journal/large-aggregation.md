@@ -71,7 +71,7 @@ or 630,000 copies: 16 GB for a histogram of 1,000 bins, and 630 million rows for
 
 - **Aggregates** are now merged in pairs while a partial is sealed. On 32 threads, `visit_keys` sends 19,800 states instead of 633,600. Merging stops
   when three quarters of a batch's groups are new, as in a sky map. Merging always (590408a) made `cube_det`, with 340,000 groups, take 820-990 ms instead of
-  520-580: the last merges have one thread each. Before an exchange, a table is therefore merged only if that takes under a fifth of the partial's age.
+  520-580: the last merges have one thread each. Before an exchange, a table is therefore merged only if that takes under a fifth of the partial's age; that rule has not been timed.
 - **Top-N** operators share the N least prefixes of their first key for a whole task, so that N ln(rows / N) rows pass. Sharing each thread's own N-th
   row would have been simpler, but that bound never gets better than the best of one thread's partial. Ties are kept, since two tasks could otherwise each drop a row
   in favor of the other's lost one. `top_small` fell from 420-630 to 130-160 processor milliseconds, together with a better bound on the first batch.

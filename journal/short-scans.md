@@ -31,7 +31,8 @@ A job adds about 10 ms to a lone scan, and at most 50 ms to a burst. The worker 
 Compiling had been 11% of a burst's samples, because the riders changed at almost every slice. Removing it saved processor time and no elapsed
 time, which is what exposed the idle cores. Waking at every step then made a lone scan cost 1.5 to 3 times as much: its steps take about
 0.1 ms, so 32 threads mostly spin on the scheduler's lock. A thread now wakes one other for each millisecond of its last step, and otherwise
-only if no woken thread is still waiting for a core.
+only if no woken thread is still waiting for a core. That rule was measured only at a load average of 70, in three alternating runs whose builds also
+differed in other ways: the trivial scan took 20 to 33 processor milliseconds instead of 42 to 50, and a burst still reached 31 or 32 runnable threads.
 
 ## Not done
 Binding scan threads to cores would bypass this one kernel's placement, and would harm machines that run several workers.

@@ -42,7 +42,7 @@ final class InstanceFlusher {
                 return;
             }
             // The partner may have merged others before, and so have more groups.
-            merges = closeInstance(current, partner);
+            merges = closeInstance(current, partner) && partner.hasMergeableState();
             current = partner;
         }
         closeInstance(current, null);
