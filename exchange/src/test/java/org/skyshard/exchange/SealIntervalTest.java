@@ -34,7 +34,7 @@ class SealIntervalTest {
     void growsWithTheTasksOfTheNode() {
         SealInterval interval = new SealInterval(TaskRequest.getDefaultInstance(), true);
         assertThat(interval.getNanos(10)).isEqualTo(Duration.ofSeconds(2).toNanos());
-        assertThat(interval.getNanos(300)).isEqualTo(Duration.ofSeconds(9).toNanos());
+        assertThat(interval.getNanos(300)).isEqualTo(Duration.ofSeconds(21).toNanos());
     }
 
     @Test

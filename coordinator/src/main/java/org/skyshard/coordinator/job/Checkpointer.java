@@ -43,6 +43,9 @@ final class Checkpointer {
     /** Each write holds its permit this long, which limits a coordinator to ten checkpoints per second. */
     private static final Duration MINIMUM_WRITE_DURATION = Duration.ofMillis(400);
 
+    /** While many jobs wait, the rate falls by up to this factor. Their workers keep what the checkpoints lack, for adoption. */
+    private static final int MAXIMUM_SLOWDOWN = 5;
+
     static final int CONCURRENT_WRITE_COUNT = 4;
 
     /** The plan and the ledgers from which a job continues. */
@@ -169,7 +172,7 @@ final class Checkpointer {
             writing = false;
             if (write != null) {
                 Uninterruptibles.sleepUninterruptibly(
-                        MINIMUM_WRITE_DURATION.minusNanos(System.nanoTime() - startNanos));
+                        MINIMUM_WRITE_DURATION.multipliedBy(Math.clamp(context.checkpointPermits().getQueueLength() / CONCURRENT_WRITE_COUNT, 1, MAXIMUM_SLOWDOWN)).minusNanos(System.nanoTime() - startNanos));
             }
             context.checkpointPermits().release();
         }

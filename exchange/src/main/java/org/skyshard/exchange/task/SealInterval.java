@@ -17,7 +17,7 @@ public final class SealInterval {
     private static final long MINIMUM_NANOS_PER_TASK = TimeUnit.MILLISECONDS.toNanos(15);
 
     /** Each partial builds its state anew, so this bounds the rate at which a worker's old generation fills. */
-    private static final long MINIMUM_NANOS_PER_NODE_TASK = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long MINIMUM_NANOS_PER_NODE_TASK = TimeUnit.MILLISECONDS.toNanos(70);
 
     /** A shorter query is cheap to repeat, and seals only to report its progress. */
     private static final long SHORT_QUERY_NANOS = TimeUnit.SECONDS.toNanos(15);
