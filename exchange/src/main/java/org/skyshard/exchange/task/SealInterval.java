@@ -24,10 +24,10 @@ public final class SealInterval {
 
     private static final long SHORT_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Each partial repeats the groups of an aggregate, so a large state is sealed less often, down to the larger share. */
+    /** Each partial repeats the groups of an aggregate, so a large state is sealed less often, down to a larger share of its own pass. */
     private static final long NANOS_PER_STATE_BYTE = 2000;
 
-    private static final double LARGE_STATE_DURATION_SHARE = 0.04;
+    private static final double LARGE_STATE_DURATION_SHARE = 0.03;
 
     private final long elapsedNanos;
     private final long minimumNanos;
@@ -43,24 +43,24 @@ public final class SealInterval {
                 Math.clamp(request.getStageTaskCount() * MINIMUM_NANOS_PER_TASK, MINIMUM_NANOS, MAXIMUM_NANOS);
         this.unitCount = UnitSets.decode(request.getUnits()).getCardinality();
         this.foldsState = foldsState;
-        this.nanos = computeNanos(elapsedNanos, 0);
+        this.nanos = computeNanos(0, 0);
     }
 
     public synchronized void recordPartial(int partialUnitCount, long byteCount, long taskAgeNanos) {
         sealedUnitCount += partialUnitCount;
         nanos = computeNanos(
-                elapsedNanos + taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
+                taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
     }
 
     public long getNanos(int nodeTaskCount) {
         return Math.clamp(nodeTaskCount * MINIMUM_NANOS_PER_NODE_TASK, nanos, MAXIMUM_NANOS);
     }
 
-    private long computeNanos(long durationNanos, long stateBytes) {
+    private long computeNanos(long passNanos, long stateBytes) {
+ long durationNanos = elapsedNanos + passNanos;
         long intervalNanos = durationNanos < SHORT_QUERY_NANOS
                 ? SHORT_QUERY_INTERVAL_NANOS
-                : Math.clamp(stateBytes * NANOS_PER_STATE_BYTE, (long) (durationNanos * DURATION_SHARE), (long)
-                        (durationNanos * LARGE_STATE_DURATION_SHARE));
+                : Math.max((long) (durationNanos * DURATION_SHARE), Math.min(stateBytes * NANOS_PER_STATE_BYTE, (long) (passNanos * LARGE_STATE_DURATION_SHARE)));
         return Math.clamp(intervalNanos, minimumNanos, MAXIMUM_NANOS);
     }
 }
