@@ -42,6 +42,6 @@ class SealIntervalTest {
         assertThat(computeMillis(1000, 100, 0, 0)).isEqualTo(15_000);
         assertThat(computeMillis(4, 100, 0, 1_000_000)).isEqualTo(2000);
         assertThat(computeMillis(4, 100, 0, 100_000_000)).isEqualTo(3000);
-assertThat(computeMillis(4, 50, 50, 100_000_000)).isEqualTo(1500);
+        assertThat(computeMillis(4, 50, 50, 100_000_000)).isEqualTo(1500);
     }
 }

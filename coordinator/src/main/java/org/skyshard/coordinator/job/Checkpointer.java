@@ -171,8 +171,12 @@ final class Checkpointer {
         } finally {
             writing = false;
             if (write != null) {
-                Uninterruptibles.sleepUninterruptibly(
-                        MINIMUM_WRITE_DURATION.multipliedBy(Math.clamp(context.checkpointPermits().getQueueLength() / CONCURRENT_WRITE_COUNT, 1, MAXIMUM_SLOWDOWN)).minusNanos(System.nanoTime() - startNanos));
+                Uninterruptibles.sleepUninterruptibly(MINIMUM_WRITE_DURATION
+                        .multipliedBy(Math.clamp(
+                                context.checkpointPermits().getQueueLength() / CONCURRENT_WRITE_COUNT,
+                                1,
+                                MAXIMUM_SLOWDOWN))
+                        .minusNanos(System.nanoTime() - startNanos));
             }
             context.checkpointPermits().release();
         }

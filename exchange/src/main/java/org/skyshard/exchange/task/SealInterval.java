@@ -48,8 +48,7 @@ public final class SealInterval {
 
     public synchronized void recordPartial(int partialUnitCount, long byteCount, long taskAgeNanos) {
         sealedUnitCount += partialUnitCount;
-        nanos = computeNanos(
-                taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
+        nanos = computeNanos(taskAgeNanos / Math.max(1, sealedUnitCount) * unitCount, foldsState ? byteCount : 0);
     }
 
     public long getNanos(int nodeTaskCount) {
@@ -57,10 +56,11 @@ public final class SealInterval {
     }
 
     private long computeNanos(long passNanos, long stateBytes) {
- long durationNanos = elapsedNanos + passNanos;
+        long durationNanos = elapsedNanos + passNanos;
         long intervalNanos = durationNanos < SHORT_QUERY_NANOS
                 ? SHORT_QUERY_INTERVAL_NANOS
-                : Math.max((long) (durationNanos * DURATION_SHARE), Math.min(stateBytes * NANOS_PER_STATE_BYTE, (long) (passNanos * LARGE_STATE_DURATION_SHARE)));
+                : Math.max((long) (durationNanos * DURATION_SHARE), Math.min(stateBytes * NANOS_PER_STATE_BYTE, (long)
+                        (passNanos * LARGE_STATE_DURATION_SHARE)));
         return Math.clamp(intervalNanos, minimumNanos, MAXIMUM_NANOS);
     }
 }

@@ -119,6 +119,7 @@ public final class ScanSchedule {
         if (nanos - agingNanos > AGING_INTERVAL_NANOS) {
             agingNanos = nanos;
             visits.forEach(visit -> visit.priority = policy.computePriority(visit.proposal, disk, nanos));
+            visits.forEach(this::raiseEarlierPriorities);
             convoys.getAll().forEach(convoy -> convoy.proposal = null);
         }
         Step read = disk.getRunningReadCount() < limits.getReadCount() ? pollRead(nanos) : null;
@@ -305,8 +306,24 @@ public final class ScanSchedule {
         }
         convoy.beginVisit(visit);
         visits.add(visit);
+        raiseEarlierPriorities(visit);
         preparingStepCount++;
         return new Step.Open(visit);
+    }
+
+    /**
+     * A visit that opened just before many requests arrived has few riders, and so a low priority. The later visits of the same pass would
+     * preempt it for as long as requests keep arriving.
+     */
+    private void raiseEarlierPriorities(Visit visit) {
+        for (Visit earlier : visits.subList(0, visits.indexOf(visit))) {
+            if (earlier.convoy.equals(visit.convoy)
+                    && earlier.proposal.group().isEmpty()
+                    && visit.proposal.group().isEmpty()
+                    && earlier.riders.size() < visit.riders.size()) {
+                earlier.priority = Math.max(earlier.priority, visit.priority);
+            }
+        }
     }
 
     private Step beginSegment(Visit visit) {

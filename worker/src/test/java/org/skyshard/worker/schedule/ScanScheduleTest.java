@@ -66,6 +66,21 @@ class ScanScheduleTest {
     }
 
     @Test
+    void finishesALoneVisitWhileBurstsOfRequestsKeepArriving() {
+        SimulatedWorker worker = createWorker(simulation, 500);
+        List<Column> columns = createColumns(1, 1e6);
+        double passNanos = 500 * 1e6 * NANOS_PER_BYTE;
+        Request lone = worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, 500), 1e3);
+        for (int index = 0; index < 120; index++) {
+            simulation.runAfter(
+                    passNanos * (0.5 + Math.max(0, index - 29) / 30.0),
+                    () -> worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, 500), 1e3));
+        }
+        simulation.runUntilIdle();
+        assertThat((double) lone.elapsedNanos).isLessThan(1.2 * passNanos);
+    }
+
+    @Test
     void stopsReadingWithinAChunkWhenItsLastRequestIsCancelled() {
         SimulatedWorker worker = createWorker(simulation, 1);
         Request request = worker.addRequest(KEY, createColumns(1000, 3e6), RoaringBitmap.bitmapOf(0), 1e9);
