@@ -85,3 +85,15 @@ runs on a machine with a load average of 30 to 100, so only large differences co
 
 A cone of 300 columns could read 64 MiB from one disk ahead of all other requests. The limit is now 16 MiB for each chunk. Estimates ignore page boundaries and
 queries with `TOP`, so a task also has a budget of reads that bypass the disk's queue. Demoting it instead was rejected, because a scan ignores the rows that the ID index has found.
+
+## The cost of a lookup
+
+The interactive mix at 1,000 per second on narrow rows, in three alternating runs on a shared machine. Processor milliseconds for each query, without the compilers:
+
+| | coordinator | workers |
+| --- | --- | --- |
+| 1b0bcfa | 1.42, 1.52, 1.44 | 1.37, 1.42, 1.41 |
+| 274ca48 | 1.49, 1.49, 1.51 | 1.26, 1.21, 1.19 |
+
+The coordinator's profile is flat: 28% is the kernel waking and switching threads, and 18% is planning. Queries now skip the gate's yield while no thread is queued,
+which gained nothing measurable.
