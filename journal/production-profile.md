@@ -29,3 +29,9 @@ be the smaller cached share, the placement after repair, or the smaller batches;
 
 The one-row p99 of 0131b03's last three runs was 358, 137 and 63 ms. The first began after several idle minutes, when the nodes had
 probably returned their heaps. A file in memory limited the page cache, which still held 0.4 to 1.4 GB, depending on the heap: more than the profile allows.
+
+b6f3df9 also gave 11,626 on main 11, with a slowdown of 49 at p95 and 57 at worst, and a one-row p99 of 65 to 98 ms on the held-out lists.
+At 300 operations per second it gave 657 scans per hour and a p99 of 252 to 740 ms. Repairing the lost worker's 16 GB took 69 s.
+
+Later runs resized the file in memory ten times a second, which held the page cache at a tenth; see [scan-groups.md](scan-groups.md). ClickHouse allocates
+faster than that and was killed, so its runs dropped the page cache at twice the size instead. The comparisons on one machine used 5ef8b1f.

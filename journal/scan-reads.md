@@ -35,6 +35,20 @@ while reading". We first suspected cancellation, but nothing interrupts a readin
 a thread that is inside `isLoaded` gets an `IllegalStateException` *and* its interrupt flag (53 of 200 trials). Two threads that open one file
 at once close the first copy. Every user of a mapping now holds a reference to it.
 
+## Slow seeks
+At 300 operations per second, 80 scans took 438 s. Reads were sized for 3,000, and most of them fetched single records of the row copy. `SeekCost` now detects
+such a disk, and reads span larger gaps. It starts from the assumption of fast seeks, since large reads cannot reveal the limit on operations.
+
+One local worker with 100,000 wide objects, `scan.mode=direct`, `scan.bytes_per_second=125m` and `scan.reads_per_second=300`, without lookups.
+Four successive lists of 80 scans, with both variants running side by side; the first list includes the detection:
+
+| | seconds | reads |
+| --- | --- | --- |
+| without the detection | 23.6, 12.0, 15.9, 15.4 | 4,498, 2,984, 4,121, 4,091 |
+| with it | 21.7, 8.7, 9.1, 8.8 | 4,119, 1,623, 1,743, 1,661 |
+
+It has not run on a limited device. The smaller share of the page cache for scans on such a disk is a judgment.
+
 ## Limits
 - A child table has no row copy, so a selective `SELECT *` of it saves only the pages without a selected row.
 - The kernel may evict admitted columns in favor of lookups. The scheduler sees that in each column's miss rate, but admission does not.

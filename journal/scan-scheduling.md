@@ -4,6 +4,8 @@
 2.5 s to 35 s beside one `SELECT *`, a cone waited for a whole revolution, and no test covered the scheduler, whose decisions
 were mixed with its threads.
 
+[scan-groups.md](scan-groups.md) replaced the partial visits that this entry chose.
+
 ## The simulation
 `ScanSchedule` is a state machine with an injected clock. `SurveyDaySimulation` runs it on several simulated workers (2 cores,
 125 MiB/s, 3,000 reads/s, 40 chunks each) with 80 scans in flight. A scan ends when all workers have finished it, so workers that

@@ -34,3 +34,18 @@ It caught one mistake: the weights' last state must consume a bit, or the decode
 Wide detections shrink from 224 to 190 bytes, and objects' columns from 3,817 to 3,316. At 62 MiB/s for each core, the decoding
 costs under 1% of the core. On cached narrow data it would add a fifth to decoding and gain nothing, so only tables of more than
 32 columns are compressed.
+
+## Leading bytes that repeat
+The detections of one object have similar values, which codes of one length cannot exploit. Zstandard level 1 with matches of at least 7 bytes,
+on the leading planes of 60 pages, on a busy shared machine:
+
+| | `psf_flux` | `psf_flux_err` | `psf_fwhm` | `sky_background` | `ra` |
+| --- | --- | --- | --- | --- | --- |
+| bytes per value, before | 3.69 | 3.35 | 3.15 | 3.27 | 6.15 |
+| the leading planes, compressed | 0.23 | 0.04 | 0.03 | 0.21 | 0.07 |
+| ns per value to decompress | 2.7 | 0.8 | 0.4 | 2.7 | 1.3 |
+| bytes per value, after | 3.24 | 3.07 | 3.04 | 3.27 | 5.00 |
+
+The processors limit part of a list too, so the library is used only where it halves those planes. Runs instead of a bitmap for 1% of NULLs
+explain about 0.08 bytes of the first two columns. Together, wide detections shrink from 190 to 177 bytes. The effect on throughput was not measured
+separately; in the simulation, 10% fewer bytes gave 5 to 11%.
