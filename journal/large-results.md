@@ -79,3 +79,19 @@ The fault test showed that this is too slow once a disk has begun to damage file
 
 A reserve of 5% of a disk's capacity would refuse all work on a laptop that is 96% full. A share of the free space would shrink with each
 restart of a full worker. The reserve is a share of the node's own files plus the free space, which has neither fault.
+
+## Measuring Parquet on the workers
+A first range waited for one coordinator to read and encode the whole result. The file is now cut into sections of a fixed row count, which no row group spans, so a worker
+can encode a section by itself and return only sizes, checksums and metadata. That costs at most one short row group in nine, and nothing while the job runs. Any failure
+leaves the pass to the coordinator. The other formats' encoders are in the HTTP module, which workers do not have.
+
+On 12 workers with a slow network ([scaling.md](../docs/scaling.md#downloads)), the first range of 1.6 GB took 23.9 s before, 8.3 s with sections (095811b5), and 7.3 s once
+workers preferred their own replica (single runs). A quarter of the size takes 1.1 s. I did not find the cause of that step; a section that spans two stored parts does read from another worker.
+
+## Downloads between machines
+- The launcher limited short commands to the quick compiler, which has no AES intrinsics. AES-GCM ran at 22 to 34 MB/s, against 3,700 MB/s. Loopback tests have no TLS and never showed it.
+  The optimizing compiler costs a small query 0.4 processor seconds and no elapsed time.
+- A coordinator opened blocks ahead, but received one at a time. Receiving five at once (4d26bb99) took a pass over 260 MB from 4.7, 4.0, 4.7 and 3.5 s to 3.2, 3.1, 2.7 and 2.2 s, alternating between two
+  coordinators. Downloads did not gain: the new one sent 24 to 42 MB/s, where plain HTTP from its machine gave 28 to 45, and the old one 41 to 48 from another machine.
+- The benchmark first opened four connections for each extraction. On 300 workers, dozens of streams shared one client's link at 2 MB/s each, and its lookups waited for seconds. With curl, 40 connections
+  gave 150 MB/s and that client a p99 of 1,990 ms, and 6 gave 109 MB/s and 297 ms (one run, whose phases were aligned only roughly). A client now opens six in all.
