@@ -87,6 +87,7 @@ leaves the pass to the coordinator. The other formats' encoders are in the HTTP 
 
 On 12 workers with a slow network ([scaling.md](../docs/scaling.md#downloads)), the first range of 1.6 GB took 23.9 s before, 8.3 s with sections (095811b5), and 7.3 s once
 workers preferred their own replica (single runs). A quarter of the size takes 1.1 s. I did not find the cause of that step; a section that spans two stored parts does read from another worker.
+With three local workers on a loaded machine there is no gain: the first range of 254 MB took 1.45 s, and the whole download 0.65 s.
 
 ## Downloads between machines
 - The launcher limited short commands to the quick compiler, which has no AES intrinsics. AES-GCM ran at 22 to 34 MB/s, against 3,700 MB/s. Loopback tests have no TLS and never showed it.
