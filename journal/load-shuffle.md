@@ -29,6 +29,8 @@ Growth with chunks of 1 MB, so that files and chunks both grow: one worker with 
 | 20 million | 16,739,000 | 168,200 | 95 to 108 | 63 to 69 |
 
 The smallest input has too few files for all 12 units, so its step is steeper than 4. The two smaller sizes are mostly compilation.
+With 32 cores, ad123303 took 11, 24 and 82 processor seconds and 11,000, 50,000 and 490,000 reads (one warm run each). The reads grow faster there, presumably
+because the units are still growing toward their limit of 96.
 
 ## Temporary space
 The goal was 1.2 times one replica. Unpacked rows, keys and sort spills took 2.07 times for 101 million detections in visit order.
