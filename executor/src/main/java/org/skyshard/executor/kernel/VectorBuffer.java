@@ -75,6 +75,11 @@ public final class VectorBuffer {
         return array;
     }
 
+    /** Leaves the int array to the vectors built on it. The next {@link #getInts} returns another. */
+    public void detachInts() {
+        ints = null;
+    }
+
     public long[] getBitmap(int rowCount) {
         long[] array = bitmap != null ? bitmap : pool.getFreeArrays().bitmaps.pollLast();
         if (array == null || array.length < Bitmaps.getWordCount(rowCount)) {

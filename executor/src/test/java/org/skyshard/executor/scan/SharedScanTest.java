@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +353,23 @@ class SharedScanTest {
         assertThat(chunk.largestReadCount)
                 .isLessThanOrEqualTo(1024)
                 .isLessThan(chunk.rows.get(CHILD).size());
+    }
+
+    /** At some selectivities the second use of the string computes all rows, with another dictionary than the first. */
+    @Test
+    void keepsAComputedStringValidWhileItsSecondUseComputesMoreRows() {
+        RandomChunk chunk = new RandomChunk(new Random(6), 200);
+        Expression text = createCall(ValueType.VARCHAR, Function.TRIM, createCast(ID, ValueType.VARCHAR));
+        for (long limit = 0; limit < 600; limit += 6) {
+            PlanNode root = createProject(
+                    createFilter(createScan(PARENT), createTest(Function.GREATER, ID, limit)),
+                    List.of(createCall(ValueType.VARCHAR, Function.CONCAT, text, text)));
+            List<List<Object>> expected = LongStream.iterate(limit + 3, id -> id < 600, id -> id + 3)
+                    .mapToObj(id -> List.<Object>of(Long.toString(id).repeat(2)))
+                    .toList();
+
+            runQueries(chunk, root).getFirst().verifyOutput(expected);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.skyshard.executor.expression.graph;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.RowSelection;
@@ -115,6 +116,10 @@ public abstract class Node {
                 graph.pool.releaseSelection(unitedRows);
                 return previous;
             }
+        }
+        if (previous instanceof BytesColumn) {
+            // A caller may still hold the previous result, and the new codes may refer to another dictionary.
+            buffer.detachInts();
         }
         result = null;
         complete = required.getCount() == availableRowCount;

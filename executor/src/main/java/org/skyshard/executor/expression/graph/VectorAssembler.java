@@ -51,7 +51,7 @@ final class VectorAssembler {
         isEmpty = isFirst;
         nulls = null;
         if (type == DataType.VARCHAR || type == DataType.BINARY) {
-            codes = isFirst ? buffer.getInts(rowCount) : new int[rowCount];
+            codes = buffer.getInts(rowCount);
             Arrays.fill(codes, 0, rowCount, BytesColumn.NULL_CODE);
             dictionaries.beginAssembly();
         } else if (type == DataType.DECIMAL) {
