@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.node.JvmOptions;
 import org.skyshard.cli.node.NodeUrls;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
@@ -87,6 +89,13 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
         Process process = builder.start();
         process.getOutputStream().close();
         Files.write(resolveRunFile(".pid"), List.of(Long.toString(process.pid()), marker));
+        // While setsid replaces itself with java, the command line is empty, and the node would be started a second
+        // time.
+        var _ = Concurrency.waitUntil(
+                () -> !process.isAlive()
+                        || process.info().command().orElse("").endsWith("java")
+                                && findProcess().isPresent(),
+                Duration.ofSeconds(5));
         return process;
     }
 
