@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Promises 1 and 4: each answer is the reference answer of one release, and that release was valid at the time. */
 final class AnswerChecker {
@@ -27,8 +28,8 @@ final class AnswerChecker {
     static List<Violation> findViolations(RunRecord record) {
         AnswerChecker checker = new AnswerChecker(record);
         record.events().forEach(checker::indexEvent);
-        record.events().stream()
-                .filter(event -> event.reply().answer() != null)
+        Stream.concat(record.events().stream()
+                .filter(event -> event.reply().answer() != null && !event.getOperation().usesTable()), TableChecker.convertCreationsToQueries(record))
                 .sorted(Comparator.comparingLong(Event::endMicros))
                 .forEach(checker::checkAnswer);
         return checker.violations;

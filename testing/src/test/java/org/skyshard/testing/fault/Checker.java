@@ -16,6 +16,7 @@ final class Checker {
     static List<Violation> findViolations(RunRecord record, boolean checksLatency) {
         List<Violation> violations = new ArrayList<>(AnswerChecker.findViolations(record));
         violations.addAll(JobChecker.findViolations(record));
+        violations.addAll(TableChecker.findViolations(record));
         violations.addAll(ErrorChecker.findViolations(record));
         record.faults().stream()
                 .filter(fault -> !fault.problem().isEmpty())

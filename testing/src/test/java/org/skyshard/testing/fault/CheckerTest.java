@@ -16,6 +16,7 @@ class CheckerTest {
     private static final Generations GENERATIONS = new Generations("r");
     private static final List<Answer> ANSWERS = List.of(new Answer(1, 100), new Answer(1, 101), new Answer(1, 102));
     private static final long SECOND = 1_000_000;
+    private static final Reply UNKNOWN_TABLE = Reply.createError("INVALID_QUERY", "unknown table mydb.t");
 
     private final List<Event> events = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
@@ -59,6 +60,10 @@ class CheckerTest {
                 time * SECOND + 1,
                 new Request(operation, 0, 0, -1, operation == Request.Operation.SUBMIT ? "" : "job"),
                 reply));
+    }
+
+    private void addTableEvent(long time, Request.Operation operation, Reply reply) {
+        events.add(new Event(time * SECOND, time * SECOND + 1, new Request(operation, 0, 0, -1, "", "t"), reply));
     }
 
     private void setFault(Fault.Kind kind, String nodeId) {
@@ -248,6 +253,45 @@ class CheckerTest {
         assertThat(Checker.findViolations(createRecord(), true))
                 .extracting(Violation::rule)
                 .containsExactly(Violation.Rule.SLOW_LOOKUPS);
+    }
+
+    @Test
+    void findsTableThatChangesOrComesFromAStaleRelease() {
+        addTableEvent(32, Request.Operation.CREATE_TABLE, createAnswer(0));
+        addTableEvent(33, Request.Operation.READ_TABLE, createAnswer(0));
+        assertRules(Violation.Rule.STALE_RELEASE);
+        addTableEvent(34, Request.Operation.JOIN_TABLE, createAnswer(1));
+        assertRules(Violation.Rule.STALE_RELEASE, Violation.Rule.WRONG_ANSWER);
+    }
+
+    @Test
+    void findsPartialTableAfterAnUnacknowledgedCreate() {
+        setFault(Fault.Kind.KILL, "coordinator-0");
+        addTableEvent(6, Request.Operation.CREATE_TABLE, Reply.createError(Reply.NO_CONNECTION, ""));
+        addTableEvent(11, Request.Operation.READ_TABLE, UNKNOWN_TABLE);
+        assertRules();
+        addTableEvent(12, Request.Operation.READ_TABLE, Reply.createAnswer("", new Answer(0, 0)));
+        assertRules(Violation.Rule.WRONG_ANSWER);
+    }
+
+    @Test
+    void findsTableThatIsLostBeforeItsDrop() {
+        addTableEvent(2, Request.Operation.CREATE_TABLE, createAnswer(0));
+        addTableEvent(3, Request.Operation.READ_TABLE, UNKNOWN_TABLE);
+        addTableEvent(4, Request.Operation.DROP_TABLE, UNKNOWN_TABLE);
+        assertRules(Violation.Rule.LOST_TABLE, Violation.Rule.LOST_TABLE);
+    }
+
+    @Test
+    void findsTableThatIsReadableAfterItsDrop() {
+        addTableEvent(2, Request.Operation.CREATE_TABLE, createAnswer(0));
+        addTableEvent(3, Request.Operation.DROP_TABLE, Reply.SUCCESS);
+        addTableEvent(4, Request.Operation.READ_TABLE, UNKNOWN_TABLE);
+        addTableEvent(32, Request.Operation.CREATE_TABLE_BY_JOB, createAnswer(1));
+        addTableEvent(101, Request.Operation.READ_TABLE, createAnswer(1));
+        assertRules();
+        addTableEvent(5, Request.Operation.READ_TABLE, createAnswer(0));
+        assertRules(Violation.Rule.STALE_TABLE);
     }
 
     @Test

@@ -90,6 +90,7 @@ final class ErrorChecker {
         if ((request.operation() == Request.Operation.ABORT
                         && event.reply().message().matches(".* in phase (COMPLETED|ERROR)")
                         && code.equals("FORBIDDEN"))
+                || (request.operation().usesTable() && !request.operation().createsTable() && reply.reportsUnknownTable())
                 || namesDroppedRelease(event)) {
             return true;
         }
@@ -106,6 +107,9 @@ final class ErrorChecker {
         if (blocksRequest(fault, request)) {
             return !code.equals(Reply.TIMEOUT)
                     && (!code.equals("CHUNKS_UNAVAILABLE") || fault.kind() == Fault.Kind.ISOLATION);
+        }
+        if (request.operation().readsTable() && code.equals(Reply.BROKEN_TRANSFER)) {
+            return fault.affectsRole(NodeRole.WORKER);
         }
         return request.operation() == Request.Operation.QUERY
                 ? code.equals(Reply.BROKEN_TRANSFER)

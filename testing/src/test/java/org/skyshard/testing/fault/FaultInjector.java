@@ -93,15 +93,15 @@ final class FaultInjector {
                                     Fault.Kind.FLIPPED_BYTES)
                             .contains(step.kind());
             List<List<NodeDisks.Replica>> files = damagesReplicas
-                    ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::hasSeenCompletion)
+                    ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::isResultRetained)
                     : List.of();
             long startMicros = clock.getMicros();
             System.out.printf("%.1f s, %s: %s%n", startMicros / 1e6, Instant.now(), step);
             try {
-                String problem = runStep(step, files);
+                String problem = runStep(step, files, clock);
                 long endMicros = clock.getMicros();
                 faults.add(
-                        new Fault(step.kind(), step.nodeIds(), startMicros, endMicros, problem + waitForRepair(files)));
+                        new Fault(step.kind(), step.nodeIds(), startMicros, endMicros, problem + waitForRepair(files, clock)));
             } catch (IOException | RuntimeException failure) {
                 faults.add(new Fault(step.kind(), step.nodeIds(), startMicros, clock.getMicros(), failure.toString()));
                 break;
@@ -111,7 +111,7 @@ final class FaultInjector {
     }
 
     /** Returns a description of the nodes that ended by themselves, which only a full disk excuses, or of a missing repair. */
-    private String runStep(Step step, List<List<NodeDisks.Replica>> files) throws IOException {
+    private String runStep(Step step, List<List<NodeDisks.Replica>> files, RecordingClient clock) throws IOException {
         String[] nodeIds = step.nodeIds().toArray(String[]::new);
         LocalNode node = nodeIds.length == 0 ? null : cluster.getNode(nodeIds[0]);
         switch (step.kind()) {
@@ -157,7 +157,7 @@ final class FaultInjector {
             case LOST_WORKER -> {
                 cluster.killNodes(nodeIds);
                 NodeDisks.deleteContents(node.getDataDirectory());
-                String problem = waitForRepair(files);
+                String problem = waitForRepair(files, clock);
                 cluster.restartNodes(nodeIds);
                 if (!problem.isEmpty()) {
                     return problem;
@@ -244,10 +244,10 @@ final class FaultInjector {
         }
     }
 
-    private String waitForRepair(List<List<NodeDisks.Replica>> files) {
+    private String waitForRepair(List<List<NodeDisks.Replica>> files, RecordingClient clock) {
         long deadlineNanos = System.nanoTime() + REPAIR_TIMEOUT.toNanos();
         while (!files.isEmpty()) {
-            List<List<NodeDisks.Replica>> degraded = NodeDisks.listDegradedFiles(files, listWorkerDirectories());
+            List<List<NodeDisks.Replica>> degraded = NodeDisks.listDegradedFiles(files, listWorkerDirectories(), clock::isResultRetained);
             if (degraded.isEmpty()) {
                 break;
             }

@@ -22,6 +22,9 @@ final class LoadSettings {
     @Option(names = "--scan-clients", description = "Clients of synchronous scans, and as many of jobs.")
     int scanClientCount = 2;
 
+    @Option(names = "--table-clients", description = "Clients that create, read and drop personal tables.")
+    int tableClientCount;
+
     @Option(names = "--release-seconds", description = "The longest pause between two releases.")
     int releaseSeconds = 15;
 

@@ -143,10 +143,14 @@ final class NodeDisks {
         return groups;
     }
 
-    /** Returns the groups without a fully replicated member. A release's file may also be deleted everywhere. */
-    static List<List<Replica>> listDegradedFiles(List<List<Replica>> groups, List<Path> directories) {
+    /** Returns the groups without a fully replicated member. Files of dropped releases and tables may be deleted. */
+    static List<List<Replica>> listDegradedFiles(List<List<Replica>> groups, List<Path> directories, Predicate<String> isResultRetained) {
         Map<Replica, Integer> counts = countReplicas(directories);
         return groups.stream()
+                .filter(group -> {
+                    Matcher result = RESULT_FILE.matcher(group.getFirst().name());
+                    return !result.matches() || isResultRetained.test(result.group(1));
+                })
                 .filter(group -> group.stream()
                         .allMatch(
                                 file -> counts.getOrDefault(file, file.name().endsWith(".parquet") ? REPLICA_COUNT : 0)

@@ -27,6 +27,10 @@ record Query(Query.Kind kind, String sql, List<Answer> answers) {
         return sql.contains("TAP_UPLOAD.");
     }
 
+    boolean hasObjectIdColumn() {
+        return sql.matches("SELECT (\\* FROM|(detection_id, )?object_id,) .*");
+    }
+
     /** Whether the SQL fixes the row order: every final ORDER BY of the workload is a total order. */
     static boolean hasRowOrder(String sql) {
         return sql.lastIndexOf("ORDER BY") > sql.lastIndexOf(')');

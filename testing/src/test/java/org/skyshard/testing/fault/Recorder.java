@@ -20,7 +20,7 @@ import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 
-/** Runs the load while a fault source works, then reads every job again, and leaves a {@link RunRecord} in a directory. */
+/** Runs the load while a fault source works, then reads every job and table again, and leaves a {@link RunRecord} in a directory. */
 final class Recorder {
     private static final Duration JOB_TIMEOUT = Duration.ofMinutes(4);
     private static final int AUDIT_THREAD_COUNT = 8;
@@ -39,12 +39,16 @@ final class Recorder {
     private final int[] lookupIndexes;
     private final List<Job> jobs = new CopyOnWriteArrayList<>();
     private final List<Job> completedJobs = new CopyOnWriteArrayList<>();
+    private final List<TableLoad> tableLoads;
     private volatile boolean stopped;
 
-    private Recorder(LoadSettings settings, RecordingClient client, ReleaseCycler cycler, List<Query> queries) {
+    private Recorder(LoadSettings settings, RecordingClient client, ReleaseCycler cycler, List<Query> queries, String namePrefix) {
         this.settings = settings;
         this.client = client;
         this.cycler = cycler;
+        tableLoads = IntStream.range(0, settings.tableClientCount)
+                .mapToObj(index -> new TableLoad(client, queries, namePrefix + "_" + index + "_"))
+                .toList();
         scanIndexes = IntStream.range(0, queries.size())
                 .filter(index -> queries.get(index).kind() == Query.Kind.SCAN)
                 .toArray();
@@ -75,7 +79,7 @@ final class Recorder {
                         "cannot publish the first release; see " + directory.resolve(RunRecord.EVENT_FILE));
             }
             System.out.println("The load has started. Time 0 is " + client.getStartTime() + ".");
-            Recorder recorder = new Recorder(settings, client, cycler, queries);
+            Recorder recorder = new Recorder(settings, client, cycler, queries, generations.namePrefix());
             RunRecord.writeLines(directory.resolve(RunRecord.FAULT_FILE), recorder.runLoad(faultSource));
             RunRecord.writeLines(
                     directory.resolve(RunRecord.SUMMARY_FILE),
@@ -85,6 +89,7 @@ final class Recorder {
                             client.getStartTime().toString(),
                             client.getMicros())));
             recorder.auditJobs();
+            recorder.tableLoads.forEach(load -> load.auditTables(new Random(settings.seed)));
         }
     }
 
@@ -111,6 +116,7 @@ final class Recorder {
             steps.add(this::runScan);
             steps.add(this::runJob);
         }
+        tableLoads.forEach(load -> steps.add(load::runStep));
         List<Future<?>> futures = new ArrayList<>();
         List<Fault> faults;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,7 @@ import org.skyshard.common.client.TapResult;
 /** Sends requests to the coordinators, and appends each with its reply to the event file. Thread-safe; never retries. */
 final class RecordingClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+    private static final String TABLE_JOIN = " AS t LEFT JOIN object AS o ON t.object_id = o.object_id WHERE o.ra IS NULL OR o.ra >= 0";
 
     private final List<TapClient> clients;
     private final List<Query> queries;
@@ -37,6 +40,7 @@ final class RecordingClient implements AutoCloseable {
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> jobIdsByTableName = new ConcurrentHashMap<>();
     private final Instant startTime = Instant.now();
     private final long startNanos = System.nanoTime();
 
@@ -60,8 +64,9 @@ final class RecordingClient implements AutoCloseable {
         return startTime;
     }
 
-    boolean hasSeenCompletion(String jobId) {
-        return completedJobIds.contains(jobId);
+    /** Whether a client saw the job complete, and has sent no DROP for its table. */
+    boolean isResultRetained(String jobId) {
+        return completedJobIds.contains(jobId) || jobIdsByTableName.containsValue(jobId);
     }
 
     long getMicros() {
@@ -111,8 +116,9 @@ final class RecordingClient implements AutoCloseable {
 
     private Reply callService(TapClient client, Request request) {
         Query query = queries.get(request.queryIndex());
+        String table = "mydb." + request.tableName();
         TapQuery tapQuery = new TapQuery(
-                query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())), "csv");
+                (request.operation().createsTable() ? "CREATE TABLE " + table + " AS " : "") + query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())), "csv");
         if (query.hasUpload()) {
             tapQuery = tapQuery.withUpload(Query.UPLOAD_TABLE, uploadFile);
         }
@@ -136,8 +142,38 @@ final class RecordingClient implements AutoCloseable {
                 client.abortJob(request.jobId());
                 yield Reply.SUCCESS;
             }
+            case CREATE_TABLE -> readCreation(client.executeQuery(tapQuery));
+            case CREATE_TABLE_BY_JOB -> createTableByJob(client, tapQuery, request.tableName());
+            case READ_TABLE -> readAnswer(query, client.executeQuery(new TapQuery("SELECT * FROM " + table, "csv")));
+            case JOIN_TABLE -> readAnswer(query, client.executeQuery(new TapQuery("SELECT t.* FROM " + table + TABLE_JOIN, "csv")));
+            case DROP_TABLE -> {
+                jobIdsByTableName.remove(request.tableName());
+                client.executeQuery(new TapQuery("DROP TABLE " + table, "csv")).forEachCsvRow(_ -> {});
+                yield Reply.SUCCESS;
+            }
             case LOAD, PUBLISH, DROP -> throw new IllegalArgumentException("not a TAP request: " + request);
         };
+    }
+
+    private Reply createTableByJob(TapClient client, TapQuery statement, String tableName) {
+        String jobId = client.submitJob(statement);
+        JobSummary job;
+        do {
+            job = client.waitForPhaseChange(jobId, Duration.ofSeconds(5));
+        } while (!Reply.createJob(jobId, job.phase()).hasFinalPhase());
+        if (job.error() != null) {
+            throw job.error();
+        }
+        Reply reply = readCreation(client.openResult(jobId));
+        jobIdsByTableName.put(tableName, jobId);
+        client.deleteJob(jobId);
+        return reply;
+    }
+
+    private static Reply readCreation(TapResult result) {
+        List<Long> rowCounts = new ArrayList<>();
+        result.forEachCsvRow(row -> rowCounts.add(Long.valueOf(row.get(1))));
+        return Reply.createAnswer(result.release(), new Answer(rowCounts.getFirst(), 0));
     }
 
     private static Reply readAnswer(Query query, TapResult result) {

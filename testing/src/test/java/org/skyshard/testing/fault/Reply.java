@@ -6,6 +6,7 @@ import java.util.Set;
  * What a client received. Absent texts are empty.
  *
  * @param phase a job's phase; in phase ERROR, {@code errorCode} and {@code message} are the job's
+ * @param answer for CREATE TABLE, the reported row count with a digest of 0
  * @param errorCode an ErrorCode of the server, or one of the constants here
  */
 record Reply(String jobId, String phase, String release, Answer answer, String errorCode, String message) {
@@ -33,6 +34,11 @@ record Reply(String jobId, String phase, String release, Answer answer, String e
 
     boolean hasError() {
         return !errorCode.isEmpty();
+    }
+
+    boolean reportsUnknownTable() {
+        return errorCode.equals("INVALID_QUERY")
+                && (message.contains("unknown table mydb.") || message.contains(" was dropped"));
     }
 
     boolean hasFinalPhase() {

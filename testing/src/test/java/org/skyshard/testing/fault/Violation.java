@@ -10,6 +10,8 @@ record Violation(Violation.Rule rule, String description) {
         LOST_JOB,
         INVALID_PHASE,
         UNREADABLE_RESULT,
+        LOST_TABLE,
+        STALE_TABLE,
         FORBIDDEN_ERROR,
         STALLED_RELEASE,
         NO_RECOVERY,
