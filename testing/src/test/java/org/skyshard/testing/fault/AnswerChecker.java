@@ -28,8 +28,11 @@ final class AnswerChecker {
     static List<Violation> findViolations(RunRecord record) {
         AnswerChecker checker = new AnswerChecker(record);
         record.events().forEach(checker::indexEvent);
-        Stream.concat(record.events().stream()
-                .filter(event -> event.reply().answer() != null && !event.getOperation().usesTable()), TableChecker.convertCreationsToQueries(record))
+        Stream.concat(
+                        record.events().stream()
+                                .filter(event -> event.reply().answer() != null
+                                        && !event.getOperation().usesTable()),
+                        TableChecker.convertCreationsToQueries(record))
                 .sorted(Comparator.comparingLong(Event::endMicros))
                 .forEach(checker::checkAnswer);
         return checker.violations;

@@ -90,7 +90,9 @@ final class ErrorChecker {
         if ((request.operation() == Request.Operation.ABORT
                         && event.reply().message().matches(".* in phase (COMPLETED|ERROR)")
                         && code.equals("FORBIDDEN"))
-                || (request.operation().usesTable() && !request.operation().createsTable() && reply.reportsUnknownTable())
+                || (request.operation().usesTable()
+                        && !request.operation().createsTable()
+                        && reply.reportsUnknownTable())
                 || namesDroppedRelease(event)) {
             return true;
         }

@@ -57,12 +57,16 @@ public final class FaultCommand {
             Duration timeLimit)
             throws Exception {
         try (ProcessCluster cluster = ProcessCluster.startCluster(
-                directory.resolve("cluster"), METADATA_COUNT, COORDINATOR_COUNT, WORKER_COUNT, clusterSettings)) {
+                directory.resolve("cluster"),
+                METADATA_COUNT,
+                COORDINATOR_COUNT,
+                WORKER_COUNT,
+                Accounts.configureLocalAccounts(directory, clusterSettings))) {
             FaultInjector injector = new FaultInjector(cluster, sandbox, settings.seed, settings.gapSeconds);
             List<String> urls = IntStream.range(0, COORDINATOR_COUNT)
                     .mapToObj(cluster::getUrl)
                     .toList();
-            Recorder.recordRun(urls, settings, directory, clock -> {
+            Recorder.recordRun(urls, Accounts.LOCAL, settings, directory, clock -> {
                 injector.saveDisks();
                 return injector.injectFaults(planner.apply(injector), timeLimit, clock);
             });
@@ -123,7 +127,7 @@ public final class FaultCommand {
                     int seconds,
             @Mixin LoadSettings settings)
             throws Exception {
-        Recorder.recordRun(urls, settings, directory, clock -> {
+        Recorder.recordRun(urls, Accounts.readEnvironment(), settings, directory, clock -> {
             long startMicros = clock.getMicros();
             Concurrency.waitUntil(() -> Files.exists(directory.resolve("stop")), Duration.ofSeconds(seconds));
             return List.of(new Fault(

@@ -100,8 +100,8 @@ final class FaultInjector {
             try {
                 String problem = runStep(step, files, clock);
                 long endMicros = clock.getMicros();
-                faults.add(
-                        new Fault(step.kind(), step.nodeIds(), startMicros, endMicros, problem + waitForRepair(files, clock)));
+                faults.add(new Fault(
+                        step.kind(), step.nodeIds(), startMicros, endMicros, problem + waitForRepair(files, clock)));
             } catch (IOException | RuntimeException failure) {
                 faults.add(new Fault(step.kind(), step.nodeIds(), startMicros, clock.getMicros(), failure.toString()));
                 break;
@@ -247,7 +247,8 @@ final class FaultInjector {
     private String waitForRepair(List<List<NodeDisks.Replica>> files, RecordingClient clock) {
         long deadlineNanos = System.nanoTime() + REPAIR_TIMEOUT.toNanos();
         while (!files.isEmpty()) {
-            List<List<NodeDisks.Replica>> degraded = NodeDisks.listDegradedFiles(files, listWorkerDirectories(), clock::isResultRetained);
+            List<List<NodeDisks.Replica>> degraded =
+                    NodeDisks.listDegradedFiles(files, listWorkerDirectories(), clock::isResultRetained);
             if (degraded.isEmpty()) {
                 break;
             }

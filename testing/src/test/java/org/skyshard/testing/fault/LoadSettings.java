@@ -25,6 +25,9 @@ final class LoadSettings {
     @Option(names = "--table-clients", description = "Clients that create, read and drop personal tables.")
     int tableClientCount;
 
+    @Option(names = "--result-parts", description = "Download each job's result in this many parts; 0 for one file.")
+    int resultPartCount;
+
     @Option(names = "--release-seconds", description = "The longest pause between two releases.")
     int releaseSeconds = 15;
 

@@ -144,7 +144,8 @@ final class NodeDisks {
     }
 
     /** Returns the groups without a fully replicated member. Files of dropped releases and tables may be deleted. */
-    static List<List<Replica>> listDegradedFiles(List<List<Replica>> groups, List<Path> directories, Predicate<String> isResultRetained) {
+    static List<List<Replica>> listDegradedFiles(
+            List<List<Replica>> groups, List<Path> directories, Predicate<String> isResultRetained) {
         Map<Replica, Integer> counts = countReplicas(directories);
         return groups.stream()
                 .filter(group -> {

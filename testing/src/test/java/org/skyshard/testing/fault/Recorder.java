@@ -19,6 +19,7 @@ import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.client.TapClient;
 
 /** Runs the load while a fault source works, then reads every job and table again, and leaves a {@link RunRecord} in a directory. */
 final class Recorder {
@@ -42,7 +43,12 @@ final class Recorder {
     private final List<TableLoad> tableLoads;
     private volatile boolean stopped;
 
-    private Recorder(LoadSettings settings, RecordingClient client, ReleaseCycler cycler, List<Query> queries, String namePrefix) {
+    private Recorder(
+            LoadSettings settings,
+            RecordingClient client,
+            ReleaseCycler cycler,
+            List<Query> queries,
+            String namePrefix) {
         this.settings = settings;
         this.client = client;
         this.cycler = cycler;
@@ -58,21 +64,17 @@ final class Recorder {
     }
 
     /** Publishes releases of its own, so it changes the cluster's current release. */
-    static void recordRun(List<String> urls, LoadSettings settings, Path directory, FaultSource faultSource)
+    static void recordRun(
+            List<String> urls, Accounts accounts, LoadSettings settings, Path directory, FaultSource faultSource)
             throws Exception {
         Generations generations = new Generations("fault" + Instant.now().getEpochSecond());
-        List<Path> exportDirectories = exportVariants(urls.getFirst(), settings, generations, directory);
+        List<Path> exportDirectories = exportVariants(urls.getFirst(), accounts, settings, generations, directory);
         Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
         List<Query> queries = QueryPool.createQueries(
                 exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed));
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
         try (RecordingClient client = new RecordingClient(
-                urls,
-                queries,
-                generations,
-                uploadFile,
-                directory.resolve(RunRecord.EVENT_FILE),
-                settings.timeoutFactor)) {
+                urls, accounts, queries, generations, uploadFile, directory.resolve(RunRecord.EVENT_FILE), settings)) {
             ReleaseCycler cycler = new ReleaseCycler(client, generations, settings, exportDirectories);
             if (!cycler.replaceRelease()) {
                 throw new IllegalStateException(
@@ -93,10 +95,11 @@ final class Recorder {
         }
     }
 
-    private static List<Path> exportVariants(String url, LoadSettings settings, Generations generations, Path directory)
+    private static List<Path> exportVariants(
+            String url, Accounts accounts, LoadSettings settings, Generations generations, Path directory)
             throws IOException {
         List<Path> exportDirectories = new ArrayList<>();
-        try (ReleaseClient releases = new ReleaseClient(url)) {
+        try (ReleaseClient releases = new ReleaseClient(new TapClient(url, accounts.operator()))) {
             for (int variant = 0; variant < Generations.VARIANT_COUNT; variant++) {
                 String name = generations.namePrefix() + "_export" + variant;
                 Path exportDirectory = directory.toAbsolutePath().resolve("export-" + variant);

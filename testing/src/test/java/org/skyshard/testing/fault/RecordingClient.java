@@ -22,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
@@ -30,13 +31,17 @@ import org.skyshard.common.client.TapResult;
 /** Sends requests to the coordinators, and appends each with its reply to the event file. Thread-safe; never retries. */
 final class RecordingClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
-    private static final String TABLE_JOIN = " AS t LEFT JOIN object AS o ON t.object_id = o.object_id WHERE o.ra IS NULL OR o.ra >= 0";
+    private static final String TABLE_JOIN =
+            " AS t LEFT JOIN object AS o ON t.object_id = o.object_id WHERE o.ra IS NULL OR o.ra >= 0";
 
-    private final List<TapClient> clients;
+    private final List<String> urls;
+    private final Accounts accounts;
+    private final Map<Credentials, List<TapClient>> clientsByCredentials = new ConcurrentHashMap<>();
     private final List<Query> queries;
     private final Generations generations;
     private final Path uploadFile;
     private final Duration requestTimeout;
+    private final int resultPartCount;
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
@@ -46,14 +51,17 @@ final class RecordingClient implements AutoCloseable {
 
     RecordingClient(
             List<String> urls,
+            Accounts accounts,
             List<Query> queries,
             Generations generations,
             Path uploadFile,
             Path eventFile,
-            int timeoutFactor)
+            LoadSettings settings)
             throws IOException {
-        this.requestTimeout = REQUEST_TIMEOUT.multipliedBy(timeoutFactor);
-        this.clients = urls.stream().map(TapClient::new).toList();
+        this.requestTimeout = REQUEST_TIMEOUT.multipliedBy(settings.timeoutFactor);
+        this.resultPartCount = settings.resultPartCount;
+        this.urls = urls;
+        this.accounts = accounts;
         this.queries = queries;
         this.generations = generations;
         this.uploadFile = uploadFile;
@@ -74,7 +82,7 @@ final class RecordingClient implements AutoCloseable {
     }
 
     int chooseCoordinator(Random random) {
-        return random.nextInt(clients.size());
+        return random.nextInt(urls.size());
     }
 
     /** Sends a query or a job operation. */
@@ -83,6 +91,11 @@ final class RecordingClient implements AutoCloseable {
     }
 
     Reply recordCall(Request request, long startMicros, Function<TapClient, Reply> call) {
+        List<TapClient> clients = clientsByCredentials.computeIfAbsent(
+                accounts.selectCredentials(request.operation()),
+                credentials -> urls.stream()
+                        .map(url -> new TapClient(url, credentials))
+                        .toList());
         Future<Reply> future = executor.submit(() -> call.apply(clients.get(request.coordinatorIndex())));
         Reply reply;
         try {
@@ -110,7 +123,7 @@ final class RecordingClient implements AutoCloseable {
     @Override
     public void close() throws IOException {
         executor.shutdownNow();
-        clients.forEach(TapClient::close);
+        clientsByCredentials.values().forEach(clients -> clients.forEach(TapClient::close));
         writer.close();
     }
 
@@ -118,14 +131,19 @@ final class RecordingClient implements AutoCloseable {
         Query query = queries.get(request.queryIndex());
         String table = "mydb." + request.tableName();
         TapQuery tapQuery = new TapQuery(
-                (request.operation().createsTable() ? "CREATE TABLE " + table + " AS " : "") + query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())), "csv");
+                (request.operation().createsTable() ? "CREATE TABLE " + table + " AS " : "")
+                        + query.formatSql(request.generation() < 0 ? "" : generations.getName(request.generation())),
+                "csv");
         if (query.hasUpload()) {
             tapQuery = tapQuery.withUpload(Query.UPLOAD_TABLE, uploadFile);
         }
         return switch (request.operation()) {
             case QUERY -> readAnswer(query, client.executeQuery(tapQuery));
             case SUBMIT -> Reply.createJob(client.submitJob(tapQuery), "");
-            case RESULT -> readAnswer(query, client.openResult(request.jobId()));
+            case RESULT ->
+                resultPartCount > 0
+                        ? readParts(client, query, request.jobId())
+                        : readAnswer(query, client.openResult(request.jobId()));
             case STATUS -> {
                 JobSummary job = client.waitForPhaseChange(request.jobId(), Duration.ofSeconds(5));
                 yield job.error() == null
@@ -145,7 +163,8 @@ final class RecordingClient implements AutoCloseable {
             case CREATE_TABLE -> readCreation(client.executeQuery(tapQuery));
             case CREATE_TABLE_BY_JOB -> createTableByJob(client, tapQuery, request.tableName());
             case READ_TABLE -> readAnswer(query, client.executeQuery(new TapQuery("SELECT * FROM " + table, "csv")));
-            case JOIN_TABLE -> readAnswer(query, client.executeQuery(new TapQuery("SELECT t.* FROM " + table + TABLE_JOIN, "csv")));
+            case JOIN_TABLE ->
+                readAnswer(query, client.executeQuery(new TapQuery("SELECT t.* FROM " + table + TABLE_JOIN, "csv")));
             case DROP_TABLE -> {
                 jobIdsByTableName.remove(request.tableName());
                 client.executeQuery(new TapQuery("DROP TABLE " + table, "csv")).forEachCsvRow(_ -> {});
@@ -157,13 +176,7 @@ final class RecordingClient implements AutoCloseable {
 
     private Reply createTableByJob(TapClient client, TapQuery statement, String tableName) {
         String jobId = client.submitJob(statement);
-        JobSummary job;
-        do {
-            job = client.waitForPhaseChange(jobId, Duration.ofSeconds(5));
-        } while (!Reply.createJob(jobId, job.phase()).hasFinalPhase());
-        if (job.error() != null) {
-            throw job.error();
-        }
+        client.waitForJob(jobId).checkCompleted();
         Reply reply = readCreation(client.openResult(jobId));
         jobIdsByTableName.put(tableName, jobId);
         client.deleteJob(jobId);
@@ -174,6 +187,18 @@ final class RecordingClient implements AutoCloseable {
         List<Long> rowCounts = new ArrayList<>();
         result.forEachCsvRow(row -> rowCounts.add(Long.valueOf(row.get(1))));
         return Reply.createAnswer(result.release(), new Answer(rowCounts.getFirst(), 0));
+    }
+
+    private Reply readParts(TapClient client, Query query, String jobId) {
+        Answer.Builder answer = new Answer.Builder(Query.hasRowOrder(query.sql()));
+        String release = "";
+        for (int partNumber = 1; partNumber <= resultPartCount; partNumber++) {
+            TapResult part = client.openResultPart(
+                    jobId, "part-%05d-of-%05d.csv".formatted(partNumber, resultPartCount), "csv", requestTimeout);
+            part.forEachCsvRow(answer::addRow);
+            release = part.release();
+        }
+        return Reply.createAnswer(release, answer.build());
     }
 
     private static Reply readAnswer(Query query, TapResult result) {

@@ -6,7 +6,13 @@ package org.skyshard.testing.fault;
  * @param generation the release that the operation or the query names
  * @param tableName a personal table, whose rows come from the query {@code queryIndex}
  */
-record Request(Request.Operation operation, int coordinatorIndex, int queryIndex, int generation, String jobId, String tableName) {
+record Request(
+        Request.Operation operation,
+        int coordinatorIndex,
+        int queryIndex,
+        int generation,
+        String jobId,
+        String tableName) {
     enum Operation {
         QUERY,
         SUBMIT,

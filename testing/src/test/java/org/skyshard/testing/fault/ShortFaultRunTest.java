@@ -24,8 +24,10 @@ class ShortFaultRunTest {
 
     @Test
     void keepsEveryPromise() throws Exception {
+        LoadSettings settings = new LoadSettings();
+        settings.tableClientCount = 1;
         RunRecord record = FaultCommand.recordLocalRun(
-                directory, FaultCommand.CLUSTER_SETTINGS, new LoadSettings(), null, _ -> STEPS, Duration.ofHours(1));
+                directory, FaultCommand.CLUSTER_SETTINGS, settings, null, _ -> STEPS, Duration.ofHours(1));
         List<Violation> violations = Checker.findViolations(record, false);
         System.out.println(Checker.formatReport(record, violations));
         assertThat(violations).isEmpty();

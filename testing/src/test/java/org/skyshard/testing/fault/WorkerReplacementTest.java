@@ -75,10 +75,14 @@ class WorkerReplacementTest {
     @Test
     void failsNoRequestWhileAWorkerIsAddedAndAnotherDrained() throws Exception {
         String clusterOption = "--dir=" + directory.resolve("cluster");
-        try (ProcessCluster cluster =
-                ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 3, FaultCommand.CLUSTER_SETTINGS)) {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(
+                directory.resolve("cluster"),
+                1,
+                1,
+                3,
+                Accounts.configureLocalAccounts(directory, FaultCommand.CLUSTER_SETTINGS))) {
             try {
-                Recorder.recordRun(List.of(cluster.getUrl(0)), new LoadSettings(), directory, _ -> {
+                Recorder.recordRun(List.of(cluster.getUrl(0)), Accounts.LOCAL, new LoadSettings(), directory, _ -> {
                     var _ = ProcessCluster.runCommand("cluster", "start", clusterOption, "--workers=4")
                             .getSuccessfulOutput();
                     assertThat(ProcessCluster.runCommand("cluster", "drain", clusterOption, "worker-0")
