@@ -4,6 +4,9 @@
 The cached mix was 5.3 times DuckDB against a goal of 10, so the aim was to halve the processor time of detection and join scans.
 **That was missed:** the templates gained about 10%, and a list of costlier variations 24%. Single slow shapes gained 2 to 4 times.
 
+On a whole worker (32 threads, AVX2), 80 unseen `science-held-out` scans took 51.1, 50.7 and 56.1 processor seconds, alternating with 57.7, 54.4
+and 52.8 at 1b0bcfa. Those ranges overlap. Scans per hour rose from 130,100 to 149,300, which includes other changes to scheduling.
+
 ## Method
 One thread ran whole plans over the chunk files of 10 million detections and 20,000 visits, on Zen 5 with a load of 25 to 90 on 32 virtual
 cores. Each variant had its own JVM. The JVMs were pinned to one core and alternated chunk by chunk, for two to five rounds. Figures are ns of
@@ -90,3 +93,7 @@ aggregates, which were 40% of 83 allocated bytes per row, gained 4% together wit
 
 Still slow, at 20 to 45 ns: cumulative and RANGE frames over all rows, three weighted sums by object and band, a join with each object's maximum,
 `COUNT(DISTINCT object_id)` beside extrema, and `ASIN`.
+
+## A wrong answer on the way
+The fuzzer's seed 9400 failed on `s || s` for a computed string under a filter. The first use computed the selected rows. The second made computing
+all rows look cheaper, which wrote the codes of a new dictionary into the array of the first result. A node now takes another array for that.
