@@ -79,3 +79,61 @@ runs: 10,298 to 10,425 scans per hour before 9d99069 and 10,324 to 10,554 with i
 1,000 jobs with large states (medians, distinct counts, 200,000 groups) on 6 workers of 1.5 GB took 60 s with 128 scan slots, without a heap error. With the
 default of 360 they did not finish within the limit of about 70 s. Collections took a third of the workers' time even so, and the p99 of lookups in those cold processes was
 113 to 127 ms for one row and 178 to 266 ms for ID lists.
+
+## Counting each job by itself
+
+The read-ahead guess was right. With a chunk counted only if its task was running or a slice began, the killed owner repeated 2.5% and an outage of 20 s 3.6%.
+But the sum over six jobs had hidden the worst one. `repeated-work` now counts each job from the workers' logs, and a rolling restart repeated 8% of a median's pass.
+
+| change | worst job |
+| --- | --- |
+| None | killed owner 3.1, rolling restart 8.0 |
+| The next owner adopts the running tasks (1e85e835) | killed owner 0; rolling restart 9.1 and 17.2, so the guess that its two takeovers were the cause was wrong; outage of 10 minutes 15.8 |
+| A worker seals on SIGTERM | rolling restart 0, 0.2 and 0. The workers now take longer to stop, so little is left when the coordinators restart. |
+| The checkpoint names the worker of each moved chunk | outage 1.3. The workers had finished the scan alone, but the new owner divided the chunks differently, and a partial is adopted whole or not at all. |
+| A large state is sealed every 3% of its pass, not 4% of the query | cluster restart 3.7 and 4.1; before, 2.5 and 8.0 |
+
+A worker has to tell a cancellation from a lost owner, and gRPC shows both alike. An explicit cancellation can be lost or overtake its task, so the worker
+probes the owner instead. A checkpoint at shutdown would not have covered a crash or the open partials. The deterministic simulation does not run the
+adoption; `AdoptableTasksTest` and the fault runs do.
+
+## Many jobs on small heaps
+
+The live heap was only 200 to 450 MB of 1,088. But 270 tasks rebuilt their states about every second, all were promoted, and a full collection of 120 ms followed
+every 2 s. Single runs, on a machine whose load varied between 35 and 97, so the latencies are rough:
+
+| design | jobs | seconds | p99 of ID lists, ms |
+| --- | --- | --- | --- |
+| Before | 1,000 | 179 | 182 |
+| Faster mixed collections alone | 540 | 117, 91 | 1,153, 476 |
+| 30 ms between seals for each task of the worker, and few merges start at once | 540 | 99 | 87 |
+| That with faster mixed collections | 1,000 | 168 | 117 |
+| That with half the young generation | 540 | 96 | 164 |
+| 70 ms, fewer checkpoints, and no collector option (chosen) | 1,000 | 126 | 85 |
+
+## The cost, measured against no progress at all
+
+The first comparison was with a build that already sealed and wrote checkpoints. This one is with seals by time, checkpoints, replicas and adoption removed. Each run is
+80 scans of the survey day in new processes, alternating.
+
+| setup | scans per hour, with / without | processor seconds, with / without |
+| --- | --- | --- |
+| 30 ms, 10 checkpoints per second; idle machine, 8 workers, 3 million objects, 60 MiB/s | 12,165, 11,895, 12,891 / 12,427, 13,340, 12,688 | 344, 332, 336 / 322, 296, 296 |
+| The same build; busy machine, 4 workers, 120,000 objects, 3 MiB/s | 7,514, 6,983, 8,044 / 7,206, 6,856, 8,198 | 191, 218, 197 / 172, 169, 157 |
+| 70 ms, 2 checkpoints per second; as the previous row | 7,731, 8,427, 7,861 / 8,536, 8,523, 8,379 | 171, 165, 165 / 140, 149, 142 |
+| That at 1 MiB/s, both builds at once | 2,782, 2,645 / 2,832, 2,856 | 233, 235 / 207, 189 |
+
+In the last two rows the build without progress is an older one, with another scan policy, so they do not isolate the cost. Halving the seals and writing a fifth
+of the checkpoints did not clearly reduce it, and no profile has shown where the processor time goes.
+
+## Further findings
+
+| finding | how | change |
+| --- | --- | --- |
+| A scan of hours progresses only every 5 minutes, so eight quick coordinator crashes would fail every job. | Reading | A job that waits for its workers again clears the count, up to 50 times. In seed 1303, 53 faults in 10 minutes took three jobs past epoch 15, and all completed. |
+| Beside one user's 400 jobs, another's scan took 23 times as long as alone. A visit that opened with one rider was preempted by all later visits of the pass until it aged. | `OverloadTest`, now and then. The first guess, that the queue had drained too early, was wrong: slower reads made it 88 s. | Such a visit inherits their priority. At 25 reads per second the scan takes 2.4 s instead of 34. |
+| A local node was started twice, because its command line is empty while `setsid` executes `java`. | `MetadataFaultTest`, once; the cause is by reading | The start waits for the command line. |
+
+Seeds 1301 and 1304 ran for over 31 minutes each, before and after adoption, with 90 and 80 faults and no violation. Seed 9602 repaired every damaged result in time.
+Fourteen full disks (seed 1305) failed no upload. The ledger mutant gave 6 wrong answers in 12 pauses. On separate machines, a power loss of all workers gave 163
+`UNREADABLE_RESULT` violations for 171 jobs without `fsync`, and none for 394 jobs with it.
