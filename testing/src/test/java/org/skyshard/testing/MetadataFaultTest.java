@@ -112,6 +112,29 @@ class MetadataFaultTest {
         awaitWrites();
     }
 
+    /** The file size limit fails writes to the log, as a full disk does, but admits snapshots, which stay small. */
+    @Test
+    void exitsWhenItsTransactionLogCannotBeWritten() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of());
+                ZooKeeperStore store =
+                        new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(10), null)) {
+            await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+            store.commit(new MetadataOperation.Create("/entry", new byte[0]));
+            long pid = cluster.getNode("metadata-0").findProcess().orElseThrow().pid();
+            assertThat(new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=100000")
+                            .start()
+                            .waitFor())
+                    .isZero();
+            await().atMost(Duration.ofSeconds(30))
+                    .ignoreExceptionsInstanceOf(SkyshardException.class)
+                    .until(() -> {
+                        store.commit(new MetadataOperation.Update(
+                                "/entry", new byte[10_000], MetadataOperation.ANY_VERSION));
+                        return cluster.getNode("metadata-0").findProcess().isEmpty();
+                    });
+        }
+    }
+
     @Test
     void losesNoAcknowledgedWrite() throws IOException {
         try (ProcessCluster cluster =

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -48,7 +49,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "invalid metadata configuration: " + failure.getMessage(), failure);
         }
-        thread = Thread.ofPlatform().daemon().name("zookeeper").start(() -> runPeer(configuration));
+        FileTxnSnapLog log = new FailStopTransactionLog(dataDirectory.toAbsolutePath());
+        thread = Thread.ofPlatform().daemon().name("zookeeper").start(() -> runPeer(configuration, log));
         try {
             peer = startedPeer.join();
         } catch (CompletionException failure) {
@@ -90,12 +92,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(10));
     }
 
-    private void runPeer(QuorumPeerConfig configuration) {
+    private void runPeer(QuorumPeerConfig configuration, FileTxnSnapLog log) {
         try {
             new QuorumPeerMain() {
                 @Override
                 protected QuorumPeer getQuorumPeer() throws SaslException {
-                    return new Peer();
+                    return new Peer(log);
                 }
             }.runFromConfig(configuration);
         } catch (Throwable failure) {
@@ -106,7 +108,13 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     }
 
     private final class Peer extends QuorumPeer {
-        Peer() throws SaslException {}
+        Peer(FileTxnSnapLog log) throws SaslException {
+            super.setTxnFactory(log);
+        }
+
+        /** Keeps the constructor's log instead of the default one that {@link QuorumPeerMain} supplies. */
+        @Override
+        public void setTxnFactory(FileTxnSnapLog defaultLog) {}
 
         @Override
         public synchronized void start() {

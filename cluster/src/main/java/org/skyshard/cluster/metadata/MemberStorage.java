@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -177,9 +182,9 @@ public final class MemberStorage {
             return NO_DATA;
         }
         Files.deleteIfExists(directory.resolve("initialize"));
-        ZKDatabase database = new ZKDatabase(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
+        FileTxnSnapLog log = new FileTxnSnapLog(directory.toFile(), directory.toFile());
         try {
-            long lastZxid = database.loadDataBase();
+            long lastZxid = replayLog(log);
             if (lastZxid < 0) {
                 return NO_DATA;
             }
@@ -198,8 +203,31 @@ public final class MemberStorage {
                     .setLastZxid(lastZxid)
                     .build();
         } finally {
-            database.close();
+            log.close();
         }
+    }
+
+    /**
+     * Returns the last zxid, or -1 without data. ZooKeeper silently skips a damaged snapshot and the rest of a damaged log file.
+     * The zxids also jump at each epoch, so a jump proves missing transactions only if the tree's digest first differs there.
+     */
+    private static long replayLog(FileTxnSnapLog log) throws IOException {
+        DataTree tree = new DataTree();
+        AtomicLong firstMismatchZxid = new AtomicLong(-1);
+        AtomicLong previousZxid = new AtomicLong(-1);
+        Set<Long> zxidsAfterJumps = new HashSet<>();
+        tree.addDigestWatcher(zxid -> firstMismatchZxid.compareAndSet(-1, zxid));
+        long lastZxid = log.restore(tree, new ConcurrentHashMap<>(), (header, _, _) -> {
+            long zxid = header.getZxid();
+            if (zxid > Math.max(previousZxid.getAndSet(zxid), log.getLastSnapshotInfo().zxid) + 1) {
+                zxidsAfterJumps.add(zxid);
+            }
+        });
+        if (zxidsAfterJumps.contains(firstMismatchZxid.get())) {
+            throw new IOException(
+                    "transactions are missing before zxid 0x" + Long.toHexString(firstMismatchZxid.get()));
+        }
+        return lastZxid;
     }
 
     private void moveDurably(Path source, Path destination) throws IOException {

@@ -123,6 +123,28 @@ class MemberRestartTest {
     }
 
     @Test
+    void treatsALogWithMissingTransactionsAsDamaged() throws IOException {
+        addresses = MemberAddress.allocateLocalAddresses(1);
+        for (String path : List.of("/jobs/first", "/jobs/second", "/jobs/third")) {
+            startMembers(0);
+            awaitQuorum();
+            createEntry(0, path);
+            stopAllMembers();
+        }
+        MemberStorage storage = new MemberStorage(configureMember(0).dataDirectory());
+        assertThat(storage.recoverState().getDamaged()).isFalse();
+
+        // The second epoch's log and snapshots.
+        try (var files = Files.newDirectoryStream(storage.getDataDirectory().resolve("version-2"), "*.2????????")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        assertThat(storage.recoverState().getDamaged()).isTrue();
+        assertThat(storage.recoverState().getLastZxid()).isEqualTo(-1);
+    }
+
+    @Test
     void neverReadsASetFlagAsUnset() throws IOException {
         startMembers(0, 1, 2);
         awaitQuorum();
