@@ -55,12 +55,33 @@ Then one of 12 two-core workers was stopped for three quarters of the time, in p
 A trace showed both causes. The slow worker kept its object chunks, because their backlog was compared with the successor's detection backlog, and it
 needed 3 s to finish the visits that it had begun. The two changes were measured together.
 
-## What is left
+## What was left in version 0.1.0
 - Lookups wait behind scan reads on a saturated disk. A convoy reads ahead by chunks, and nothing bounds the bytes in the disk's queue by time.
 - Coordinators with two cores collapsed under 500 lookups per second right after a start: latency reached 60 s, and 22 lookups failed with
   an ID index timeout. Nothing sheds interactive load.
 - At 300 workers, a lookup's p99 is 20 to 31 ms without scans. Beside scans it is several times that, although coordinators were 40 to 60% idle and paused for
   at most 34 ms. The burst of 24,000 task requests through the network tunnel is the suspected cause.
+
+## The tail at 300 workers
+Three builds ran on three sets of machines, so a difference below includes the machines' own.
+
+| build | scans per hour, warm | p99 of one row, warm; first run | `COUNT(DISTINCT)`, s | `GROUP BY` visit and detector, s |
+| --- | --- | --- | --- | --- |
+| 18a2360 | 60,700-67,000 | 181-194; 486 | 8.0-11.9 | 10.6-11.2 |
+| 52f71980 | 70,300-74,300 | 163-188; 1,474 | 3.6-4.7 | 4.8-5.9 |
+| 664c0388 | 72,900-77,300 | 136-173; 197 | 3.4-4.9 | 4.7-5.8 |
+
+The shuffles were bound by the network, with workers 30% busy ([shuffle.md](shuffle.md)). The slow first run of the second build went away when the warm-up
+was turned off again on workers with one core.
+
+| guess at the tail | evidence | outcome |
+| --- | --- | --- |
+| The coordinator's collector | Young pauses of 55 to 222 ms, four in 25 s | **ZGC lost.** In three alternating runs on the same machines, the p99 was 403 to 3,027 ms against 163 to 212 with G1, at three quarters of the scan rate or less. We did not find out why. |
+| Checkpoints of inline partials, up to 8 MB for each of three holders | Each coordinator sent 40 to 46 MB/s | A job now saves at most 512 KiB for each second of its age (935c837). Coordinators then sent 27 to 32 MB/s, but the p99 hardly changed. Not measured by itself. |
+| Scans on the workers | The query log's phases | No: queueing and execution on the worker were about 10 ms or less in the slowest 2% of the lookups. |
+| The network and the coordinators' scheduling | An ICMP round trip had a p99 of 24 to 33 ms under load, and a lookup by ID needs three. Coordinators used 2.5 of 8 cores, yet their network threads waited about as long as they ran, with 2 to 11% of the time stolen by the host. | This is the remaining cause that we can see. Twice the coordinators cut the p99 by a quarter and raised the scan rate by 12%. |
+
+One stream for each worker, with the tasks of many scans batched on it, would remove much of the coordinators' cost for each task. It was not built: at 600 TB a scan takes minutes, and the task rate is about a hundredth of this one.
 
 ## Mistakes in measuring
 The first lookup runs showed stalls of a second in every class. They were the benchmark's own cold JVM and TLS
