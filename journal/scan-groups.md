@@ -63,3 +63,20 @@ Those simulations ran `ScanSchedule` on the benchmark's lists and measured colum
 - One or two workers often cache another marginal column than the rest, and finish up to 4 s later.
 - On narrow rows, a traced worker read 8.3 GB where one pass needs 5.6. Groups there are a fifth of a pass each, and now get no budget. That gained little: 6,300 to 7,900
   scans per hour before, and 6,500 to 8,200 after.
+
+## The lookups' tail
+The held-out lists with seeds 12, 13 and 14, on two sets of machines:
+
+| | scans per hour | one-row p99, ms |
+| --- | --- | --- |
+| `--warmup 0` | 18,359, 17,667, 18,780 | 97, 148, 562 |
+| the default warm-up, at most six part downloads, and a build with the coordinators' warm-up | 19,051, 17,302, 18,223 | 143, 84, 67 |
+
+We did not separate those changes. Without a warm-up, the client compiles and opens up to 260 TLS connections in the first 3 s. In two such runs it measured 259 and 107 ms,
+a second client without downloads 123 and 72 ms, and one coordinator's log 54 ms in the second.
+
+The end of the pass is a real cause. In the last 15 s or so of the run with 143 ms, all of the slowest lookups fell into the final 3 s, when about 70 scans merge and deliver their results. On one
+coordinator they waited 148 ms for admission. Limiting concurrent merges and result encoding there has not been tried.
+
+After a coordinator's machine was lost, the benchmark received all 320 results, but had not printed its report when we stopped the cluster two minutes later. Its client
+keeps sending every other request to the lost machine, with a connect timeout of 10 s.

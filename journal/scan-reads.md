@@ -47,7 +47,8 @@ Four successive lists of 80 scans, with both variants running side by side; the 
 | without the detection | 23.6, 12.0, 15.9, 15.4 | 4,498, 2,984, 4,121, 4,091 |
 | with it | 21.7, 8.7, 9.1, 8.8 | 4,119, 1,623, 1,743, 1,661 |
 
-It has not run on a limited device. The smaller share of the page cache for scans on such a disk is a judgment.
+On twelve limited devices, beside 500 lookups per second, the 80 scans took 299 s in one run that began as the limit was lowered. Two sampled disks read only
+6 to 70 MB/s in the first three minutes; lookups need about 170 of the 300 operations, and we did not trace the rest. The smaller share of the page cache for scans on such a disk is a judgment.
 
 ## Limits
 - A child table has no row copy, so a selective `SELECT *` of it saves only the pages without a selected row.
