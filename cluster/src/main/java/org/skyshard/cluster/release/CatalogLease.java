@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -46,6 +47,7 @@ final class CatalogLease implements AutoCloseable {
     private final String nodeId;
     private final Duration duration;
     private final Runnable changeListener;
+    private final Predicate<ReleaseRecord> isLoaded;
     private final BackgroundTask renewal;
     private final Subscription watch;
     private final Map<String, AtomicInteger> pinCountsByHash = new ConcurrentHashMap<>();
@@ -68,7 +70,13 @@ final class CatalogLease implements AutoCloseable {
     /** Used by the renewal thread only. A path is never reused, because its version would start again at 0. */
     private String leasePath;
 
-    CatalogLease(MetadataStore metadata, String nodeId, Duration duration, Runnable changeListener) {
+    CatalogLease(
+            MetadataStore metadata,
+            String nodeId,
+            Duration duration,
+            Runnable changeListener,
+            Predicate<ReleaseRecord> isLoaded) {
+        this.isLoaded = isLoaded;
         this.metadata = metadata;
         this.nodeId = nodeId;
         this.duration = duration;
@@ -130,6 +138,10 @@ final class CatalogLease implements AutoCloseable {
         }
     }
 
+    void requestRenewal() {
+        renewal.requestRun();
+    }
+
     void removePin(String manifestHash) {
         if (getPinCount(manifestHash).decrementAndGet() == 0
                 && listDroppingHashes().anyMatch(manifestHash::equals)) {
@@ -185,6 +197,10 @@ final class CatalogLease implements AutoCloseable {
             byte[] lease = LeaseRecord.newBuilder()
                     .setCatalogVersion(version)
                     .setDurationMillis(duration.toMillis())
+                    .addAllUnloadedNames(snapshot.listCompleteReleases().stream()
+                            .filter(isLoaded.negate())
+                            .map(ReleaseRecord::getName)
+                            .toList())
                     .addAllPinnedHashes(listDroppingHashes()
                             .filter(hash -> pinCountsByHash
                                             .getOrDefault(hash, new AtomicInteger())

@@ -56,7 +56,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 services.metadata(),
                 services.localNode().id(),
                 services.settings().getValue(NodeSettings.RELEASE_LEASE),
-                loader::requestRun);
+                loader::requestRun,
+                this::isLoaded);
         visibleCatalog = new VisibleCatalog(lease, flags);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
@@ -249,13 +250,21 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         return placements.computeIfAbsent(release.getManifestHash(), _ -> new AtomicReference<>(placement));
     }
 
+    /** The placement is loaded after the manifest. */
+    private boolean isLoaded(ReleaseRecord release) {
+        return placements.containsKey(release.getManifestHash());
+    }
+
     private void loadReleases() {
         CatalogSnapshot snapshot = lease.getSnapshot();
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             try {
+                boolean wasLoaded = isLoaded(release);
                 catalogFiles.loadManifest(release);
                 getPlacementCell(release).set(catalogFiles.loadPlacement(release.getPlacement()));
-
+                if (!wasLoaded) {
+                    lease.requestRenewal();
+                }
             } catch (SkyshardException failure) {
                 LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());
             }

@@ -31,6 +31,9 @@ final class ReleaseTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(ReleaseTransitions.class);
     private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Longer than a paused worker, from which a coordinator may be fetching a manifest, stays registered. */
+    private static final Duration MANIFEST_TIMEOUT = Duration.ofSeconds(15);
+
     private final CatalogStore store;
     private final LeaseTable leases;
     private final QuorumFlags flags;
@@ -41,7 +44,12 @@ final class ReleaseTransitions {
         leases = new LeaseTable(metadata);
     }
 
+    /** First waits for coordinators that are loading the manifest, since their queries would otherwise wait for it. */
     void publishRelease(String name) {
+        var _ = Concurrency.waitUntil(
+                () -> leases.listValidLeases().stream()
+                        .noneMatch(lease -> lease.getUnloadedNamesList().contains(name)),
+                MANIFEST_TIMEOUT);
         switchCatalog(name, snapshot -> {
             ReleaseRecord release = snapshot.getByName(name);
             ReleaseState state = CatalogSnapshot.getState(release);

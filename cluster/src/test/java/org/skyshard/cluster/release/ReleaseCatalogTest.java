@@ -179,6 +179,29 @@ class ReleaseCatalogTest {
     }
 
     @Test
+    void publishWaitsForACoordinatorThatIsLoadingTheManifest() {
+        loadRelease("dr0");
+        catalog.publishRelease("dr0");
+        loadRelease("dr1");
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        String leasePath = LeaseTable.LEASES_PATH + "/loading";
+        LeaseRecord.Builder lease = LeaseRecord.newBuilder()
+                .setCatalogVersion(Integer.MAX_VALUE)
+                .setDurationMillis(60_000)
+                .addUnloadedNames("dr1");
+        metadata.commit(new MetadataOperation.Create(leasePath, lease.build().toByteArray()));
+        CompletableFuture<Void> publication = CompletableFuture.runAsync(() -> catalog.publishRelease("dr1"));
+        await().during(Duration.ofSeconds(1))
+                .until(() -> getCurrentName(otherCatalog).equals("dr0"));
+
+        metadata.commit(new MetadataOperation.Update(
+                leasePath, lease.clearUnloadedNames().build().toByteArray(), MetadataOperation.ANY_VERSION));
+        publication.join();
+        assertThat(getCurrentName(otherCatalog)).isEqualTo("dr1");
+        assertThat(new LeaseTable(metadata).listValidLeases()).allMatch(found -> found.getUnloadedNamesCount() == 0);
+    }
+
+    @Test
     void completesTheSwitchOfACrashedPublish() {
         loadRelease("dr1");
         CatalogStore store = new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore());
