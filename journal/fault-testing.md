@@ -203,6 +203,54 @@ for each job and holder, at most 8 per second for each worker.
 A second reading of the acceleration found three weaknesses, which the same change removes. One disk's damage multiplied the scrub's reads on all workers.
 A file that was repaired and damaged again accelerated nothing. Damage that the second pass found did not start a third.
 
+## The fourth audit
+The release switch, task adoption, the shuffle's transport and result reads had changed, and personal tables were new. Reading that code found nothing.
+The recorder gained `--table-clients` and `--result-parts`, which leave the default load as it was. The runs found four things.
+
+**Acknowledged jobs were lost (seed 9702).** After a restart of all nodes, five jobs were unknown and a dropped table was back. Members 0 and 1 had each had a
+full disk a minute earlier. ZooKeeper 3.9.6 does not exit when a log write fails: it rejoins and appends after the torn record, at which every replay
+stops. Both acknowledged a whole epoch, and then restarted at a zxid of the previous one. Member 2's disk filled last, and everything after that was gone.
+0.1.0 has the same defect. Earlier runs missed it because any restart of a member replaces its log, so all three must be hit with no restart between.
+
+| option | outcome |
+| --- | --- |
+| Restart ZooKeeper in the process | Not built. Its catch-up needs disk space too. |
+| Exit when an append, commit or roll fails | Chosen (`5e9bd02a`). It happened 22 times in the later runs. Without the exit, `MetadataFaultTest.exitsWhenItsTransactionLogCannotBeWritten` fails. |
+
+The same logs showed a second defect. After flipped bits, a member replayed a log with a gap, logged a digest mismatch, and still reported the newest zxid, with which it
+could have won an election. A mismatch alone is not treated as damage, since a false one on all members would stop the cluster. A first mismatch at a jump
+of the zxid is. That happened once in the later runs, directly after flipped bits. A gap at which no digest is compared stays undetected.
+
+**Lookups took 6 s (seed 9706).** Two workers paused 0.1 s before a load ended, and `publish` followed 0.1 s after that. All lookups on both coordinators stalled from the
+publish until those workers left the membership. By the code, the coordinators were fetching the manifest from a paused holder; no thread dump confirms it.
+A lease now lists the releases that its coordinator has not loaded, and `publish` waits up to 15 s for those (`6162960f`). Making that a condition of the switch was
+rejected, because one coordinator without workers would block it. A coordinator that has not yet renewed its lease since the staging is not waited for.
+The seed does not reproduce this timing, so its second run proves little; `ReleaseCatalogTest` covers the wait.
+
+**A coordinator with a full disk failed a query (seed 9702).** The stage that reads a small personal table runs on the coordinator, and writes output above 1 MiB to its
+disk. The error is clear and nothing is lost. This is open: the stage would have to keep its output in memory, or the query move to a peer. The rule still reports it.
+
+**The recorder was wrong (seeds 9602, 9701).** It reported `STALE_RELEASE`. It was an operator, and operators may now query a staged release, so a query that named a dropped release
+read its staged successor. The rule is unchanged, and queries are now anonymous on a cluster with accounts. A second reader confirmed that this is as strict.
+
+Options are abbreviated as above, and "tables N", "parts N" and "releases N" are `--table-clients`, `--result-parts` and `--release-seconds`.
+
+| commit | seed | `--seconds` | faults | options | worst 10 s, p99 | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the fixes | 9701 | 270 | 25 | large, tables 3, as an operator | 0.94 s | 110 of the recorder |
+| before the fixes | 9702 | 300 | 31 | releases 2, tables 2, parts 3, `--roles METADATA,METADATA,COORDINATOR` | 0.93 s | 27 from lost writes |
+| `5e9bd02a` | 9702 | 300 | 29 | as above | 0.96 s | 1 error |
+| `5e9bd02a` | 9602 | 540 | 34 | as in the third audit | 1.28 s | 0 |
+| `5e9bd02a` | 9703 | 630 | 53 | large, relays, tables 2, `--load-files --lookup-rate 30` | 1.61 s | 0 |
+| `5e9bd02a` | 9704 | 570 | 53 | wide, tables 1, parts 2, `--set scan.page_cache=4m` | 1.66 s | 0 |
+| `5e9bd02a` | 9705 | 630 | 65 | releases 2, tables 1, `--scan-clients 1 --roles METADATA --kinds FULL_DISK,FULL_DISK,FLIPPED_BYTES,OLD_DISK,EMPTY_DISK,KILL,PAUSE,PARTITION,CLOCK_JUMP,QUORUM_LOSS,CLUSTER_RESTART` | 0.89 s | 0 |
+| `5e9bd02a` | 9706 | 630 | 47 | large, releases 120, tables 2, parts 3, `--scan-clients 1 --roles WORKER,WORKER,COORDINATOR` | 5.99 s | 1 latency |
+| `5e9bd02a` | 9707 | 300 | 20 | tables 2, `--scan-clients 4 --timeout-factor 2 --set scan.bytes_per_second=150k --templates STANDARD,NONDETERMINISTIC --roles COORDINATOR,COORDINATOR,WORKER --kinds KILL,KILL,PAUSE,PARTITION,CLOCK_JUMP,OVERLAP` | 1.30 s | 0 |
+| `6162960f` | 9706 | 330 | 31 | as above | 0.99 s | 0 |
+| `6162960f` | 9708 | 330 | 36 | releases 1, tables 1, `--scan-clients 1 --gap-seconds 3 --roles WORKER --kinds PAUSE,PAUSE,PARTITION,WORKER_PARTITION` | 0.85 s | 0 |
+| `6162960f` | 9709 | 330 | 38 | releases 2, tables 1, `--load-files` | 0.45 s | 0 |
+| `6162960f` | 9710 | 330 | 40 | releases 2, tables 1, `--roles METADATA,COORDINATOR` | 0.78 s | 0 |
+
 ## Limits
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with
 `--release-seconds` test chunk repair strictly. A result of several parts counts as repaired when one part is. Faults do not
