@@ -28,6 +28,7 @@ SELECT i AS detection_id, nullif(i // 4, 1210) * 1000003 - 7 AS object_id, ['g',
     (60000 + i % 37 / 4)::DOUBLE AS mjd, (nullif(i % 2000, 9) / 4)::REAL AS flux FROM range(4900) AS t(i)""",
     "star": f"SELECT 'J' || serial AS name, ra, dec FROM ({OBJECT_ROWS}) LIMIT 150",
     "filter": "SELECT * FROM (VALUES ('g', 480), ('r', 620)) AS t(band, wavelength)",
+    "photoz": "SELECT nullif(i, 5) * 1000003 - 7 AS object_id, (i / 512)::DOUBLE AS z FROM range(1210) AS t(i)",
 }
 MANIFEST = """
 release: dr1
@@ -38,6 +39,26 @@ tables:
   - {name: star, kind: partitioned, files: [star.parquet], id_column: name, ra_column: ra, dec_column: dec}
   - {name: filters, kind: replicated, files: [filter.parquet]}
 """
+CATALOG_MANIFESTS = [
+    """
+catalog: gaia
+tables: [{name: source, kind: partitioned, files: [star.parquet], id_column: name, ra_column: ra, dec_column: dec}]
+""",
+    """
+catalog: pz
+tables: [{name: photoz, kind: child, files: [photoz.parquet], parent: dr1.object, parent_id_column: object_id}]
+""",
+]
+# Workers read mydb.large, which has over 100,000 rows, and a coordinator reads the others.
+TABLE_CHANGES = [
+    "CREATE TABLE mydb.small AS SELECT * FROM object WHERE grade > 0",
+    "CREATE TABLE mydb.large AS SELECT a.grade, b.flag FROM object a JOIN object b ON b.serial < 700000",
+    "CREATE TABLE mydb.replaced AS SELECT name FROM star",
+    "DROP TABLE mydb.replaced",
+    "CREATE TABLE mydb.replaced AS SELECT detection_id, flux FROM detection WHERE detection_id < 50",
+    "CREATE TABLE mydb.dropped AS SELECT name FROM star",
+    "DROP TABLE mydb.dropped",
+]
 ALL_OBJECTS = "SELECT * FROM object ORDER BY object_id"
 QUERIES = [
     ALL_OBJECTS,
@@ -49,10 +70,19 @@ QUERIES = [
     "SELECT * FROM star WHERE name = 'J7820'",
     "SELECT grade, COUNT(*), SUM(d.flux) FROM object o JOIN detection d USING (object_id) GROUP BY 1 ORDER BY 1",
     "SELECT COUNT(*) FROM star a JOIN star b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.016",
-    "SELECT column_name, unit, ucd, description FROM TAP_SCHEMA.columns WHERE unit = 'nJy'",
+    "SELECT column_name, unit, ucd, description FROM TAP_SCHEMA.columns WHERE unit = 'nJy' ORDER BY table_name",
+    "SELECT * FROM gaia.source ORDER BY name",
+    "SELECT COUNT(*) FROM object o JOIN gaia.source s ON DISTANCE(o.ra, o.dec, s.ra, s.dec) < 0.016",
+    "SELECT p.*, o.serial FROM pz.photoz p LEFT JOIN dr1.object o USING (object_id) ORDER BY z",
+    "SELECT * FROM mydb.small ORDER BY object_id",
+    "SELECT grade, flag, COUNT(*) FROM mydb.large GROUP BY 1, 2 ORDER BY 1, 2",
+    "SELECT * FROM mydb.replaced ORDER BY detection_id",
+    "SELECT table_name FROM TAP_SCHEMA.tables ORDER BY 1",
 ]
 UPLOAD_QUERY = "SELECT o.* FROM object o JOIN TAP_UPLOAD.ids u ON o.object_id = u.id ORDER BY object_id"
 AGGREGATE_QUERY = "SELECT band, COUNT(*), AVG(flux), VAR_POP(mjd) FROM detection GROUP BY band ORDER BY band"
+TABLE_QUERY = "SELECT COUNT(*), SUM(s.serial) FROM mydb.small s JOIN detection d USING (object_id)"
+LONG_QUERY = f"SELECT COUNT(*) FROM detection WHERE detection_id IN ({', '.join(map(str, range(0, 60000, 3)))})"
 # The jobs must not expire while the archive is in use.
 RETENTION = "job.retention=36500d"
 
@@ -96,32 +126,38 @@ class Cluster:
 
 def create_jobs(cluster: Cluster) -> list[dict[str, str]]:
     """Leaves jobs in every phase, and the workers stopped. Returns each job's ID, phase and final result."""
-    completed = [cluster.create_job(sql, "RUN") for sql in (ALL_OBJECTS, UPLOAD_QUERY)]
+    completed = [cluster.create_job(sql, "RUN") for sql in (ALL_OBJECTS, UPLOAD_QUERY, LONG_QUERY)]
     results = {job_id: cluster.fetch_result(job_id) for job_id in completed}
     results[cluster.create_job(UPLOAD_QUERY, None)] = results[completed[1]]
     results[cluster.create_job("SELECT absent FROM object", "RUN")] = ""
     results[cluster.create_job(ALL_OBJECTS, "ABORT")] = ""
+    phases = {job_id: cluster.get_phase(job_id) for job_id in results}
     # Without workers, the first stays EXECUTING, and the second, whose upload is unreadable, stays QUEUED.
     unfinished = {
         cluster.create_job(AGGREGATE_QUERY, None): cluster.fetch_answer(AGGREGATE_QUERY),
         cluster.create_job(UPLOAD_QUERY, None): results[completed[1]],
+        cluster.create_job(TABLE_QUERY, None): cluster.fetch_answer(TABLE_QUERY),
     }
     cluster.run_command("cluster", "stop", "--dir", cluster.directory, "--node", "worker-0", "--node", "worker-1")
     for job_id in unfinished:
         requests.post(f"{cluster.url}/tap/async/{job_id}/phase", {"PHASE": "RUN"}, timeout=60).raise_for_status()
         time.sleep(2)
-    return [{"id": key, "phase": cluster.get_phase(key), "result": csv} for key, csv in (results | unfinished).items()]
+        phases[job_id] = cluster.get_phase(job_id)
+    return [{"id": key, "phase": phases[key], "result": csv} for key, csv in (results | unfinished).items()]
 
 
 def write_archive(executable: str, port: str, archive_path: str, directory: Path) -> None:
     for name, sql in TABLES.items():
         duckdb.sql(sql).write_parquet(str(directory / f"{name}.parquet"))
     manifest = directory / "release.yaml"
-    manifest.write_text(MANIFEST)
     cluster = Cluster(executable, port, directory / "cluster")
     cluster.start_nodes()
     try:
-        cluster.run_command("release", "load", str(manifest), "--url", cluster.url, "--grid-order", "0", "--publish")
+        for text in (MANIFEST, *CATALOG_MANIFESTS):
+            manifest.write_text(text)
+            cluster.run_command("release", "load", str(manifest), "--url", cluster.url, "--grid-order=0", "--publish")
+        for sql in TABLE_CHANGES:
+            cluster.fetch_answer(sql)
         expected = {"queries": {sql: cluster.fetch_answer(sql) for sql in QUERIES}, "jobs": create_jobs(cluster)}
         cluster.run_command("metadata", "backup", "--dir", cluster.directory, str(directory / "metadata.backup"))
     finally:
@@ -129,8 +165,8 @@ def write_archive(executable: str, port: str, archive_path: str, directory: Path
     with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED) as archive:
         archive.writestr("expected.json", json.dumps(expected, indent=1))
         archive.write(directory / "metadata.backup", "metadata.backup")
-        for path in sorted(Path(cluster.directory).glob("data/worker-*/files/**/*")):
-            if path.is_file():
+        for path in sorted(Path(cluster.directory).glob("data/**/*")):
+            if path.is_file() and path.name != "queries.log":
                 archive.write(path, path.relative_to(cluster.directory))
         archive.write(Path(cluster.directory, "cluster.json"), "cluster.json")
 

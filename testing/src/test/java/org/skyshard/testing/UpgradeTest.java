@@ -18,15 +18,16 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.cli.cluster.ClusterLayout;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberStorage;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
 
 /**
- * Starts a cluster on the workers' files and the metadata backup of a released commit. The archives come from {@code
+ * Starts a cluster on the workers' files and the metadata backup or directory of a released commit. The archives come from {@code
  * tools/write_upgrade_fixture.py}, and are never rewritten.
  */
 class UpgradeTest {
@@ -36,14 +37,18 @@ class UpgradeTest {
     record Expected(Map<String, String> queries, List<StoredJob> jobs) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"290be1d", "1eedaa4"})
+    @CsvSource({"290be1d, true", "1eedaa4, true", "202bcee, true", "202bcee, false"})
     @Timeout(240)
-    void opensTheReleaseAndJobsOfAReleasedCommit(String commit, @TempDir Path directory) throws Exception {
+    void opensTheReleaseAndJobsOfAReleasedCommit(String commit, boolean restoresBackup, @TempDir Path directory)
+            throws Exception {
         extractArchive(commit, directory);
         Expected expected =
                 new ObjectMapper().readValue(directory.resolve("expected.json").toFile(), Expected.class);
         ClusterLayout layout = ClusterLayout.findLayout(directory).orElseThrow();
-        new MemberStorage(directory.resolve("data/metadata-0")).restoreBackup(directory.resolve("metadata.backup"));
+        if (restoresBackup) {
+            LocalFileStore.deleteTree(directory.resolve("data/metadata-0"));
+            new MemberStorage(directory.resolve("data/metadata-0")).restoreBackup(directory.resolve("metadata.backup"));
+        }
         try (ProcessCluster cluster =
                         ProcessCluster.startCluster(directory, 1, 1, layout.workerCount(), layout.settings());
                 TapClient client = new TapClient(cluster.getUrl(0))) {
