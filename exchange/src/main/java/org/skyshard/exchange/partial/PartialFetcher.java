@@ -108,22 +108,27 @@ public final class PartialFetcher {
         }
     }
 
-    /** Returns the rows that the partials of a CHUNK output have for their {@code routed_chunks}. */
+    /**
+     * Returns the rows that the partials of a CHUNK output have for the task's chunks, each once. After an adoption, the task
+     * has fewer chunks than the partials' {@code routed_chunks}.
+     */
     public BatchSource openRoutedInput(TaskRequest request, int stageId, RetryPolicy policy) {
         String queryId = request.getQuery().getId();
+        RoaringBitmap taskChunks = UnitSets.decode(request.getUnits());
         List<Transfer> transfers = request.getInputsOrThrow(stageId).getPartialsList().stream()
+                .filter(partial -> RoaringBitmap.intersects(UnitSets.decode(partial.getRoutedChunks()), taskChunks))
                 .map(partial -> new Transfer(List.of(partial), partial))
                 .toList();
         FrameStream frames = new TransferSequence(transfers, transfer -> {
             List<Integer> chunks = Ints.asList(
-                    UnitSets.decode(transfer.contact().getRoutedChunks()).toArray());
+                    RoaringBitmap.and(UnitSets.decode(transfer.contact().getRoutedChunks()), taskChunks)
+                            .toArray());
             return new ResumingFrames(
                     transfer.partials(),
                     openTransfer(queryId, transfer, chunks),
                     partial -> openDirect(queryId, List.of(updateAddress(partial)), chunks),
                     policy);
         });
-        RoaringBitmap taskChunks = UnitSets.decode(request.getUnits());
         return new RoutedRowSource(new PartialReader(frames), taskChunks::contains, routedRowCount::add);
     }
 
