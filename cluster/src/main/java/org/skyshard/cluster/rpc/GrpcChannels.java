@@ -94,7 +94,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                 .disableServiceConfigLookUp()
                 .disableRetry()
                 .executor(executor)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new EagerResponseParser(executor))
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 10_000)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
