@@ -2,6 +2,8 @@ package org.skyshard.tap.http;
 
 import com.google.common.net.InetAddresses;
 import java.util.List;
+import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.util.URIUtil;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -13,9 +15,10 @@ final class BrowserGuard {
     private BrowserGuard() {}
 
     static void checkRequest(HttpCall call, boolean hasCredentials) {
-        String site = call.getHeader("Sec-Fetch-Site");
-        boolean isLink = call.getMethod().equals("GET") && "navigate".equals(call.getHeader("Sec-Fetch-Mode"));
-        if (site != null && !site.equals("same-origin") && !site.equals("none") && !isLink) {
+        boolean isLink = call.getMethod().equals("GET")
+                && "navigate".equals(call.getHeader("Sec-Fetch-Mode"))
+                && "document".equals(call.getHeader("Sec-Fetch-Dest"));
+        if (isFromOtherSite(call) && !isLink) {
             throw new SkyshardException(ErrorCode.FORBIDDEN, "requests from other web sites are not allowed");
         }
         if (hasCredentials) {
@@ -36,5 +39,21 @@ final class BrowserGuard {
                     ErrorCode.FORBIDDEN,
                     "host name " + host + " is not allowed without credentials: use localhost, or set users or oidc");
         }
+    }
+
+    /** Browsers send Sec-Fetch-Site only to HTTPS and to some loopback addresses, but Origin with every POST and DELETE. */
+    private static boolean isFromOtherSite(HttpCall call) {
+        String site = call.getHeader("Sec-Fetch-Site");
+        if (site != null) {
+            return !site.equals("same-origin") && !site.equals("none");
+        }
+        String origin = call.getHeader("Origin");
+        if (origin == null || origin.equalsIgnoreCase("http://" + call.getHeader("Host"))) {
+            return false;
+        }
+        // A proxy may have replaced the Host header.
+        HttpURI baseUrl = HttpURI.from(call.getBaseUrl());
+        return !origin.equalsIgnoreCase(
+                URIUtil.newURI(baseUrl.getScheme(), baseUrl.getHost(), baseUrl.getPort(), null, null));
     }
 }

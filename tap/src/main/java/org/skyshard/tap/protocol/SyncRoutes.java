@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.QueryCost;
@@ -13,6 +14,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.api.RetryBudget;
+import org.skyshard.planner.syntax.TableStatement;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -45,7 +47,9 @@ public final class SyncRoutes implements Routes {
             recordQuery(call);
         } catch (RedirectException redirect) {
             Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
-            call.redirectToServer(redirect.getBaseUrl(), parameters.containsKey("UPLOAD") ? null : parameters);
+            boolean needsPost = parameters.containsKey("UPLOAD")
+                    || TableStatement.isTableChange(parameters.getOrDefault("QUERY", ""));
+            call.redirectToServer(redirect.getBaseUrl(), needsPost ? null : parameters);
         }
     }
 
@@ -69,6 +73,11 @@ public final class SyncRoutes implements Routes {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
         event.setParameters(parameters);
         QueryParameters query = QueryParameters.parseParameters(parameters);
+        if (!call.getMethod().equals("POST") && TableStatement.isTableChange(query.sql())) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "CREATE TABLE and DROP TABLE need the method POST, but the request has " + call.getMethod());
+        }
         QueryRequest request = new QueryRequest(
                 call.getUser().name(),
                 call.getUserRole(),
