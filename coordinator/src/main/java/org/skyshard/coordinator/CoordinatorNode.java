@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.api.JobService;
@@ -52,7 +53,11 @@ public final class CoordinatorNode implements AutoCloseable {
         runtime.getRemoteFiles()
                 .setReachabilityFilter(
                         node -> health.findSurvivingNode(node.id()).isPresent());
-        ClusterClock clock = new ClusterClock(runtime.getConfiguration(), runtime.getMembership(), health);
+        ClusterClock clock = new ClusterClock(
+                runtime.getConfiguration(),
+                runtime.getMembership(),
+                health,
+                () -> NodeRegistration.countKnownFailureDomains(runtime.getMetadataStore()));
         PartialLeases leases = new PartialLeases(health);
         AttachedTables attachedTables = new AttachedTables();
         AdmissionQueue admission = createAdmissionQueue(runtime);

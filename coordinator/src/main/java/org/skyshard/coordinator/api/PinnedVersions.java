@@ -20,6 +20,13 @@ public record PinnedVersions(
         return manifestHash.isEmpty() && catalogHashes.isEmpty() && resultJobIds.isEmpty();
     }
 
+    /** Ignores {@code releaseName}, which pins nothing. */
+    public boolean hasSameData(PinnedVersions other) {
+        return manifestHash.equals(other.manifestHash)
+                && catalogHashes.equals(other.catalogHashes)
+                && resultJobIds.equals(other.resultJobIds);
+    }
+
     public Set<String> listManifestHashes() {
         Set<String> hashes = new TreeSet<>(catalogHashes.values());
         if (!manifestHash.isEmpty()) {

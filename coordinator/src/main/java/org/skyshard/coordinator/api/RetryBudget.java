@@ -14,6 +14,11 @@ public final class RetryBudget {
         return remainingCount.addAndGet(-PARTIAL_RERUNS_PER_RESTART) >= 0;
     }
 
+    /** For a request that has side effects. */
+    public void forbidRestarts() {
+        remainingCount.set(0);
+    }
+
     /** Returns true if a lost part of the result may be computed again. */
     public boolean tryPartialRerun() {
         return remainingCount.decrementAndGet() >= 0;

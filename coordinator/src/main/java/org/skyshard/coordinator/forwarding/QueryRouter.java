@@ -18,12 +18,13 @@ import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.node.NodeHealth;
+import org.skyshard.coordinator.query.TableChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs synchronous queries here, or on a peer while this coordinator is cut off. A query that is waiting when that is
- * found starts again on the peer. Thread-safe.
+ * found starts again on the peer, unless it changes a table. Thread-safe.
  */
 public final class QueryRouter implements QueryService, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRouter.class);
@@ -97,6 +98,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
 
     /** After a peer has failed, the query waits here until it succeeds or the route is selected again. */
     private QueryResult routeQuery(QueryRequest request, boolean redirectable) {
+        if (TableChanges.findChange(request.sql()).isPresent()) {
+            return routeTableChange(request, redirectable);
+        }
         Route selected = route;
         do {
             if (!isUsable(selected, redirectable)) {
@@ -127,6 +131,26 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             }
         } while (request.retries().tryRestart());
         return localQueries.executeQuery(request);
+    }
+
+    /** Takes one route once, since an attempt that fails may have stored the statement as a job, which outlasts it. */
+    private QueryResult routeTableChange(QueryRequest request, boolean redirectable) {
+        request.retries().forbidRestarts();
+        Route selected = route;
+        try {
+            return isUsable(selected, redirectable)
+                    ? executeElsewhere(selected, request)
+                    : localQueries.executeQuery(request);
+        } catch (SkyshardException failure) {
+            if (failure instanceof RedirectException || failure.getCode() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    failure.getMessage()
+                            + "; the statement may have taken effect, or may continue as a job: check your tables and jobs",
+                    failure);
+        }
     }
 
     private QueryResult executeElsewhere(Route selected, QueryRequest request) {

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,9 +15,11 @@ import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.PlanTypes;
@@ -48,8 +51,19 @@ final class Checkpointer {
 
     static final int CONCURRENT_WRITE_COUNT = 4;
 
-    /** The plan and the ledgers from which a job continues. */
-    record SavedState(QueryPlan plan, ExecutionSnapshot snapshot) {}
+    /** The plan and the ledgers from which a job continues, with the hash of the sources that they were derived from. */
+    record SavedState(QueryPlan plan, ExecutionSnapshot snapshot, ByteString sourcesHash) {
+        static SavedState create(PreparedQuery query, ExecutionSnapshot snapshot) {
+            return new SavedState(query.plan(), snapshot, query.sources().getHash());
+        }
+
+        /** A checkpoint of an earlier version has no hash, but its job's pins fix every source other than TAP_SCHEMA. */
+        boolean hasSourcesOf(PreparedQuery query) {
+            return sourcesHash.isEmpty()
+                    ? query.sources().listSchemaTables().isEmpty()
+                    : sourcesHash.equals(query.sources().getHash());
+        }
+    }
 
     private record PendingWrite(SavedState state, long ledgerVersion, long acceptedUnitCount) {}
 
@@ -97,7 +111,7 @@ final class Checkpointer {
             restored = restored.appendFile(segment.getFile(), contents);
         }
         chain = restored;
-        return new SavedState(plan, snapshot.build());
+        return new SavedState(plan, snapshot.build(), latest.getSourcesHash());
     }
 
     private Checkpoint readFile(FileReferenceMessage file, boolean waitsForHolders) {
@@ -120,7 +134,7 @@ final class Checkpointer {
         suspendedState = state;
     }
 
-    void saveIfDue(QueryPlan plan, QueryExecution execution, long acceptedUnitCount) {
+    void saveIfDue(PreparedQuery query, QueryExecution execution, long acceptedUnitCount) {
         suspendedState = null;
         if (savedUnitCount < 0) {
             savedUnitCount = acceptedUnitCount;
@@ -142,7 +156,7 @@ final class Checkpointer {
             if (elapsedNanos < earliestElapsedNanos) {
                 return;
             }
-            pending.set(new PendingWrite(new SavedState(plan, snapshot), version, acceptedUnitCount));
+            pending.set(new PendingWrite(SavedState.create(query, snapshot), version, acceptedUnitCount));
         }
         if (!writing && context.membership().isConnected()) {
             writing = true;
@@ -187,6 +201,7 @@ final class Checkpointer {
         Checkpoint checkpoint = retained.encodeSnapshot(state.snapshot())
                 .setFormatVersion(FORMAT_VERSION)
                 .setPlan(state.plan().toByteString())
+                .setSourcesHash(state.sourcesHash())
                 .build();
         FileReferenceMessage file = context.files().writeMessage(lease.key().getId(), DIRECTORY, checkpoint);
         try {
@@ -199,7 +214,13 @@ final class Checkpointer {
                 }
             });
         } catch (JobLease.LostException e) {
-            context.files().deleteFile(file);
+            // The commit may have been applied before a takeover, and the next owner then continues from the file.
+            if (context.store()
+                    .findRecord(lease.key().getId())
+                    .filter(JobStore::isActive)
+                    .isEmpty()) {
+                context.files().deleteFile(file);
+            }
             throw e;
         }
         List<FileReferenceMessage> obsoleteFiles = new ArrayList<>(chain.listFiles());

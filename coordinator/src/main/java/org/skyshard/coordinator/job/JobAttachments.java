@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
@@ -35,7 +36,10 @@ record JobAttachments(JobStore store, JobFiles files) {
                 record.putAttachments(name, file).clearFormerHolderIds().addAllFormerHolderIds(holderIds);
             });
         } catch (SkyshardException e) {
-            files.deleteFile(file);
+            // After any other failure the record may refer to the file.
+            if (e.getCode() == ErrorCode.NOT_FOUND) {
+                files.deleteFile(file);
+            }
             throw e;
         }
     }

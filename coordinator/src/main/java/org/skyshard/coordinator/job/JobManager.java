@@ -37,6 +37,7 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.job.store.JobErrors;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobLister;
@@ -59,9 +60,10 @@ import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.StreamedResult;
-import org.skyshard.exchange.Failures;
+import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
+import org.skyshard.planner.api.TableChange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -197,7 +199,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 .setCreationTime(millis)
                 .setDestructionTime(destructionMillis);
         if (start) {
-            enqueueJob(builder);
+            enqueueJob(builder, parameters);
         }
         JobRecord record = builder.setRequest(writeRequest(id, JobRequest.getDefaultInstance(), parameters, uploads))
                 .build();
@@ -216,7 +218,7 @@ public final class JobManager implements JobService, AutoCloseable {
         return files.writePayload(id, request.build());
     }
 
-    private void enqueueJob(JobRecord.Builder record) {
+    private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
         if (supervisor.getRunningCount() >= MAXIMUM_ACTIVE_JOB_COUNT) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
@@ -226,6 +228,11 @@ public final class JobManager implements JobService, AutoCloseable {
         record.setPhase(JobRecord.Phase.QUEUED)
                 .setOwner(context.getLocalOwnerName())
                 .setEpoch(1);
+        // The job may run long after its submission has failed with an unknown outcome, when the name has been reused.
+        TableChanges.findChange(parameters.getOrDefault("QUERY", ""))
+                .filter(change -> change.kind() != TableChange.Kind.CREATE)
+                .ifPresent(change -> record.setDroppedJobId(TableDirectory.getDroppedJobId(
+                        context.tables().listCurrentEntries(record.getUser()), change.tableName())));
     }
 
     @Override
@@ -299,7 +306,7 @@ public final class JobManager implements JobService, AutoCloseable {
         JobRecord started = store.updateCurrentRecord(jobId, record -> {
             if (!JobStore.isActive(record.build())) {
                 checkPending(record, "start");
-                enqueueJob(record);
+                enqueueJob(record, files.readRequest(record.build()).getParametersMap());
             }
         });
         if (started.getOwner().equals(context.getLocalOwnerName())) {
@@ -313,7 +320,7 @@ public final class JobManager implements JobService, AutoCloseable {
             checkPending(record, "fail");
             record.setPhase(JobRecord.Phase.ERROR)
                     .setEndTime(context.clock().getMillis())
-                    .setError(Failures.toMessage(new SkyshardException(ErrorCode.INVALID_INPUT, message)));
+                    .setError(JobErrors.createFailure(new SkyshardException(ErrorCode.INVALID_INPUT, message)));
         });
     }
 

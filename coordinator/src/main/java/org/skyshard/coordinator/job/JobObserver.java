@@ -2,7 +2,6 @@ package org.skyshard.coordinator.job;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -10,6 +9,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -26,8 +26,8 @@ import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.TableChange;
 
 /**
- * Records one attempt of a job: its start, its checkpoints and its result. The start is committed while the query
- * already runs; every later write of the attempt waits for that commit, which names the release.
+ * Records one attempt of a job: its start, its checkpoints and its result. The start, which pins the job's sources, is committed
+ * before the first task, so that all attempts read the same sources.
  */
 final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final JobContext context;
@@ -41,9 +41,13 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Null for a query. */
     private final @Nullable TableChangeRun tableChange;
 
-    /** Until admission, the commit that creates the record. */
-    private CompletableFuture<JobRecord> startCommit;
+    /** The commit that creates the record. */
+    private final CompletableFuture<JobRecord> creation;
 
+    /** The pins that the record had when the query was planned. */
+    private final PinnedVersions earlierPins;
+
+    private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
 
     JobObserver(
@@ -52,8 +56,10 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             PreparedQuery query,
             Checkpointer checkpointer,
             ProgressTracker tracker,
-            CompletableFuture<JobRecord> creation) {
-        this.startCommit = creation;
+            CompletableFuture<JobRecord> creation,
+            PinnedVersions earlierPins) {
+        this.creation = creation;
+        this.earlierPins = earlierPins;
         this.context = context;
         this.lease = lease;
         this.query = query;
@@ -74,25 +80,30 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleQueued(AdmissionQueue.Ticket ticket) {
         tracker.setTicket(ticket);
         if (!ticket.isAdmitted()) {
-            var _ = awaitStartCommit();
+            awaitCreation();
             lease.updateRecord(this::recordRelease);
         }
     }
 
     @Override
     public void handleAdmitted() {
-        startCommit = startCommit.thenApplyAsync(
-                _ -> lease.updateRecord(record -> {
-                    recordRelease(record);
-                    record.setPhase(JobRecord.Phase.EXECUTING)
-                            .setStartTime(
-                                    record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
-                }),
-                Thread::startVirtualThread);
+        awaitCreation();
+        started = lease.updateRecord(record -> {
+            recordRelease(record);
+            record.setPhase(JobRecord.Phase.EXECUTING)
+                    .setStartTime(record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
+        });
     }
 
     private void recordRelease(JobRecord.Builder record) {
         PinnedVersions versions = query.sources().getVersions();
+        PinnedVersions pins = JobStore.getPins(record.build());
+        // An earlier attempt's commit with an unknown outcome may have become visible only after planning.
+        if (!pins.isEmpty() && !pins.hasSameData(versions) && !pins.hasSameData(earlierPins)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "job " + record.getId() + " was planned for " + versions + ", but has pinned " + pins);
+        }
         record.setRelease(query.releaseName())
                 .setManifestHash(versions.manifestHash())
                 .putAllCatalogHashes(versions.catalogHashes())
@@ -103,16 +114,12 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleProgress(QueryExecution execution) {
         ExecutionProgress progress = execution.getProgress();
         tracker.recordProgress(progress);
-        if (!startCommit.isDone()) {
-            return;
-        }
-        JobRecord started = awaitStartCommit();
         if (started.getCrashCount() > 0 && !resumptionRecorded && execution.isWaitingForWorkers()) {
             resumptionRecorded = true;
             // If the write fails, the crash stays counted.
             var _ = CompletableFuture.runAsync(lease::recordResumption, Thread::startVirtualThread);
         }
-        checkpointer.saveIfDue(query.plan(), execution, progress.acceptedUnitCount());
+        checkpointer.saveIfDue(query, execution, progress.acceptedUnitCount());
         if (started.getExecutionDurationMillis() != 0
                 && context.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
             throw new SkyshardException(
@@ -125,13 +132,13 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         if (snapshot.getStagesCount() == 0) {
             tracker.recordProgress(ExecutionProgress.NONE);
         }
-        checkpointer.setSuspendedState(new Checkpointer.SavedState(query.plan(), snapshot));
+        checkpointer.setSuspendedState(Checkpointer.SavedState.create(query, snapshot));
     }
 
     /** Under a row limit, most partials would be stored in vain. */
     @Override
     public void handleResultPartial(Partial partial) {
-        if (query.mode() != PlannedQuery.Mode.EXECUTE || startCommit.state() != Future.State.SUCCESS) {
+        if (query.mode() != PlannedQuery.Mode.EXECUTE) {
             return;
         }
         usage.addPartial(partial);
@@ -143,7 +150,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     @Override
     public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
         tracker.recordProgress(progress);
-        var _ = awaitStartCommit();
+        awaitCreation();
         usage.checkResult(
                 output.partials().stream().mapToLong(Partial::getByteCount).sum());
         JobResult stored = resultWriter
@@ -171,19 +178,17 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         }
     }
 
-    private JobRecord awaitStartCommit() {
+    private void awaitCreation() {
         try {
-            return startCommit.join();
+            creation.join();
         } catch (CompletionException e) {
             throw SkyshardException.classify(e);
         }
     }
 
-    /** Waits for the start's commit, so that the next attempt reads the release that this one has recorded. */
     @Override
     public void close() {
         checkpointer.cancelPendingWrite();
         resultWriter.close();
-        var _ = startCommit.exceptionally(_ -> JobRecord.getDefaultInstance()).join();
     }
 }

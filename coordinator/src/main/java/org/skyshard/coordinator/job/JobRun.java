@@ -23,7 +23,6 @@ import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.protocol.StoredTable;
 import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.query.QueryRegistry;
-import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,6 +137,12 @@ final class JobRun implements Runnable {
                 handOverOrFail(failure);
                 return;
             }
+            if (failure.getCode() == ErrorCode.UNAVAILABLE
+                    && context.membership().isConnected()
+                    && context.runner().hasSilentWorkers()
+                    && tryHandOver()) {
+                return;
+            }
             LOG.info("job {} will be retried: {}", lease.key().getId(), failure.getMessage());
             Thread.sleep(RETRY_DELAY);
         }
@@ -167,9 +172,14 @@ final class JobRun implements Runnable {
                         context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
                 PreparedQuery planned =
                         context.preparer().prepareQuery(request, record.getId(), JobStore.getPins(record))) {
+            if (saved != null && !saved.hasSourcesOf(planned)) {
+                LOG.info("job {} starts again, since the data that it reads has changed", record.getId());
+                saved = null;
+            }
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
-            try (JobObserver observer = new JobObserver(context, lease, query, checkpointer, tracker, creation)) {
+            try (JobObserver observer =
+                    new JobObserver(context, lease, query, checkpointer, tracker, creation, JobStore.getPins(record))) {
                 context.runner()
                         .runQuery(
                                 lease.key(),
@@ -196,26 +206,35 @@ final class JobRun implements Runnable {
 
     /** If registered workers are unreachable from here, this coordinator may be the isolated one: another tries once. */
     private void handOverOrFail(SkyshardException failure) {
-        List<NodeInfo> others = context.membership().getCoordinators().stream()
-                .filter(node -> !node.id().equals(context.localNode().id()))
-                .toList();
         boolean possiblyIsolated =
                 (failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE || failure.getCode() == ErrorCode.UNAVAILABLE)
                         && context.runner().hasUnreachableWorkers();
         if (failure.getCode() == ErrorCode.INTERNAL) {
             LOG.error("job {} failed", lease.key().getId(), failure);
         }
-        if (possiblyIsolated && lease.updateRecord(_ -> {}).getHandoverCount() < others.size()) {
-            lease.updateRecord(record -> record.setOwner(others.get(record.getHandoverCount() % others.size())
-                            .getProcessName())
-                    .setEpoch(record.getEpoch() + 1)
-                    .setHandoverCount(record.getHandoverCount() + 1));
-        } else {
-            lease.updateRecord(record -> record.setPhase(JobRecord.Phase.ERROR)
-                    .setError(Failures.toMessage(failure))
-                    .setEndTime(context.clock().getMillis())
-                    .putAllCounters(tracker.getProgress().counters()));
+        if (!possiblyIsolated || !tryHandOver()) {
+            failJob(failure);
         }
+    }
+
+    /** Returns false if every other coordinator has tried since the job's last progress. */
+    private boolean tryHandOver() {
+        List<NodeInfo> others = context.membership().getCoordinators().stream()
+                .filter(node -> !node.id().equals(context.localNode().id()))
+                .toList();
+        if (lease.updateRecord(_ -> {}).getHandoverCount() >= others.size()) {
+            return false;
+        }
+        lease.updateRecord(record -> record.setOwner(
+                        others.get(record.getHandoverCount() % others.size()).getProcessName())
+                .setEpoch(record.getEpoch() + 1)
+                .setHandoverCount(record.getHandoverCount() + 1));
+        return true;
+    }
+
+    private void failJob(SkyshardException failure) {
+        lease.failJob(
+                failure, context.clock().getMillis(), tracker.getProgress().counters());
     }
 
     /** Frees the partial files and the checkpoint of a final job; those of an active one pass to its next owner. */

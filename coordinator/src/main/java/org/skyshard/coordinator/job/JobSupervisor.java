@@ -67,7 +67,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         startRun(record, CompletableFuture.completedFuture(record));
     }
 
-    /** Returns once a quorum has the record. The query is meanwhile planned and started, but it writes nothing before that. */
+    /** Returns once a quorum has the record. The query is meanwhile planned, but it starts no task before that. */
     void createAndStartJob(JobRecord record) {
         CompletableFuture<JobRecord> creation = new CompletableFuture<>();
         try {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -54,8 +55,7 @@ final class TableChangeRun {
         if (change.kind() == TableChange.Kind.CREATE) {
             createTable(result, completion);
         } else {
-            dropTable();
-            lease.updateRecord(completion);
+            dropTable(completion);
         }
     }
 
@@ -82,28 +82,26 @@ final class TableChangeRun {
         request.getUploadsList().forEach(upload -> Thread.startVirtualThread(() -> files.deleteFile(upload)));
     }
 
-    private void dropTable() {
-        String jobId = lease.updateRecord(record -> TableDirectory.findEntry(entries, change.tableName())
-                        .filter(_ -> record.getDroppedJobId().isEmpty())
-                        .ifPresent(entry -> record.setDroppedJobId(entry.getJobId())))
+    /** One commit removes the table and completes the job, so neither an aborted job nor a former owner removes it. */
+    private void dropTable(Consumer<JobRecord.Builder> completion) {
+        // A job that an earlier version has queued names no table yet.
+        String jobId = lease.updateRecord(record -> {
+                    if (record.getDroppedJobId().isEmpty()) {
+                        record.setDroppedJobId(TableDirectory.getDroppedJobId(entries, change.tableName()));
+                    }
+                })
                 .getDroppedJobId();
-        if (jobId.isEmpty()) {
-            if (change.kind() == TableChange.Kind.DROP) {
-                throw PersonalTables.createUnknownTable(change.tableName(), entries);
+        lease.updateRecord(completion, () -> {
+            List<MetadataOperation> operations =
+                    context.store().createDropOperations(jobId, context.clock().getMillis());
+            if (operations.isEmpty() && change.kind() == TableChange.Kind.DROP) {
+                throw PersonalTables.createUnknownTable(
+                        change.tableName(),
+                        entries.stream()
+                                .filter(entry -> !entry.getName().equalsIgnoreCase(change.tableName()))
+                                .toList());
             }
-            return;
-        }
-        try {
-            context.store()
-                    .updateRecord(
-                            jobId,
-                            record -> record.setDeleted(true)
-                                    .setDestructionTime(context.clock().getMillis()));
-        } catch (SkyshardException e) {
-            // NOT_FOUND means that the tombstone of an earlier attempt has been swept.
-            if (e.getCode() != ErrorCode.NOT_FOUND) {
-                throw e;
-            }
-        }
+            return operations;
+        });
     }
 }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -21,6 +22,7 @@ public final class ClusterClock {
     private final NodeConfiguration configuration;
     private final Membership membership;
     private final NodeHealth health;
+    private final IntSupplier knownDomainCount;
     private final LongSupplier localClock;
     /** Calendar time minus the monotonic clock, in milliseconds. */
     private volatile long offsetMillis;
@@ -30,11 +32,19 @@ public final class ClusterClock {
 
     private volatile boolean confirmed;
 
-    public ClusterClock(NodeConfiguration configuration, Membership membership, NodeHealth health) {
-        this(configuration, membership, health, System::currentTimeMillis);
+    /** {@code knownDomainCount} counts the failure domains of all workers, including those that are down. */
+    public ClusterClock(
+            NodeConfiguration configuration, Membership membership, NodeHealth health, IntSupplier knownDomainCount) {
+        this(configuration, membership, health, knownDomainCount, System::currentTimeMillis);
     }
 
-    ClusterClock(NodeConfiguration configuration, Membership membership, NodeHealth health, LongSupplier localClock) {
+    ClusterClock(
+            NodeConfiguration configuration,
+            Membership membership,
+            NodeHealth health,
+            IntSupplier knownDomainCount,
+            LongSupplier localClock) {
+        this.knownDomainCount = knownDomainCount;
         this.localClock = localClock;
         this.offsetMillis = localClock.getAsLong() - getMonotonicMillis();
         this.configuration = configuration;
@@ -53,12 +63,13 @@ public final class ClusterClock {
         }
         if (!confirmed) {
             throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE, "no worker has been reachable yet to confirm this coordinator's clock");
+                    ErrorCode.UNAVAILABLE,
+                    "no worker of another failure domain has been reachable yet to confirm this coordinator's clock");
         }
         return getMonotonicMillis() + laterOffsetMillis;
     }
 
-    /** Returns true if the time has certainly passed: false until another node's clock has been compared. */
+    /** Returns true if the time has certainly passed: false until another failure domain's clock has been compared. */
     public boolean hasPassed(long millis) {
         return confirmed && getMillis() > millis;
     }
@@ -69,12 +80,14 @@ public final class ClusterClock {
         Collections.shuffle(nodes);
         List<Long> offsets = new ArrayList<>(List.of(localClock.getAsLong() - getMonotonicMillis()));
         Set<String> domains = new HashSet<>();
+        // A worker of this failure domain may share the local clock, so it counts only in a cluster that has no other.
+        if (nodes.isEmpty()
+                || !nodes.stream().allMatch(node -> node.failureDomain().equals(configuration.failureDomain()))
+                || knownDomainCount.getAsInt() > 1) {
+            domains.add(configuration.failureDomain());
+        }
         for (NodeInfo node : nodes) {
-            boolean sharesLocalClock = nodes.size() > 1
-                    && node.failureDomain().equals(configuration.failureDomain())
-                    && nodes.stream().anyMatch(other -> !other.failureDomain().equals(node.failureDomain()));
             if (offsets.size() < CLOCK_COUNT
-                    && !sharesLocalClock
                     && health.findReachableNode(node.id()).isPresent()
                     && domains.add(node.failureDomain())) {
                 try {

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,6 +164,12 @@ public final class QueryRunner {
     /** Returns true if this coordinator cannot reach some registered worker. */
     public boolean hasUnreachableWorkers() {
         return health.getReachableWorkers().size() < membership.getWorkers().size();
+    }
+
+    /** Returns true if some registered worker has answered no probe for {@code query.unavailable_grace}. */
+    public boolean hasSilentWorkers() {
+        Set<String> silentIds = health.listSilentNodes(settings.unavailableGrace());
+        return membership.getWorkers().stream().anyMatch(worker -> silentIds.contains(worker.id()));
     }
 
     /** The successive executions of one query, each of which continues from the last one's ledgers. */

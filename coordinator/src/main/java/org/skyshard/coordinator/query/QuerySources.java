@@ -3,6 +3,9 @@ package org.skyshard.coordinator.query;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,15 +13,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.schedule.ChunkReplicas;
 import org.skyshard.coordinator.schedule.StageSource;
 import org.skyshard.exchange.protocol.StoredRows;
+import org.skyshard.executor.api.FrameCodec;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -35,6 +41,8 @@ public final class QuerySources implements AutoCloseable {
 
     @Nullable
     PinnedRelease release;
+
+    private final Supplier<ByteString> hash = Suppliers.memoize(this::computeHash);
 
     /** A release's pin, with a manifest that includes value-added tables. */
     private record ExtendedRelease(PinnedRelease pin, ReleaseManifest manifest) implements PinnedRelease {
@@ -65,6 +73,36 @@ public final class QuerySources implements AutoCloseable {
                 release == null ? "" : release.getManifest().getHash(),
                 Maps.transformValues(catalogs, catalog -> catalog.getManifest().getHash()),
                 Maps.transformValues(userTables, UserTables.PinnedTable::getJobId));
+    }
+
+    /** Identifies all data that the query reads, other than its uploads. Call it after planning. */
+    public ByteString getHash() {
+        return hash.get();
+    }
+
+    private ByteString computeHash() {
+        PinnedVersions versions = getVersions();
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(versions.manifestHash() + versions.catalogHashes() + versions.resultJobIds());
+        listSchemaTables()
+                .forEach(
+                        table -> hasher.putUnencodedChars(table.schema().name()).putLong(hashRows(table)));
+        return ByteString.copyFrom(hasher.hash().asBytes());
+    }
+
+    private static long hashRows(AttachedTable table) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        table.batches()
+                .forEach(batch -> hasher.putBytes(FrameCodec.encodeFrame(batch).asReadOnlyByteBuffer()));
+        return hasher.hash().asLong();
+    }
+
+    /** Returns the query's tables of TAP_SCHEMA, sorted by name. No pin keeps them unchanged for a later attempt. */
+    public List<AttachedTable> listSchemaTables() {
+        return List.copyOf(new TreeMap<>(
+                        Maps.filterKeys(attachedTables, name -> name.startsWith(SchemaNames.TAP_SCHEMA + ".")))
+                .values());
     }
 
     /** Returns the release, if any, and the catalogs. */
@@ -108,15 +146,22 @@ public final class QuerySources implements AutoCloseable {
     StageSource createStageSource(Stage stage) {
         List<String> hashes = new ArrayList<>(
                 Lists.transform(listReleases(), pin -> pin.getManifest().getHash()));
+        List<String> resultJobIds = userTables.values().stream()
+                .map(UserTables.PinnedTable::getJobId)
+                .toList();
         ChunkReplicas replicas = new PlacedReplicas(Suppliers.memoize(() -> getRelease(stage.getSliceTable())));
         if (stage.getKind() == Stage.Kind.CHUNKS) {
             ReleaseManifest manifest = getRelease(stage.getSliceTable()).getManifest();
             Collections.swap(hashes, 0, hashes.indexOf(manifest.getHash()));
-            return new StageSource(manifest.getName(), hashes, replicas, null);
+            return new StageSource(manifest.getName(), hashes, resultJobIds, replicas, null);
         }
         Scan scan = Stages.findResultScan(stage).orElse(null);
         return new StageSource(
-                "", hashes, replicas, scan == null ? null : unit -> locateUnit(scan, unit, stage.getUnitCount()));
+                "",
+                hashes,
+                resultJobIds,
+                replicas,
+                scan == null ? null : unit -> locateUnit(scan, unit, stage.getUnitCount()));
     }
 
     private StoredRows locateUnit(Scan scan, int unit, int unitCount) {

@@ -17,6 +17,7 @@ final class OutputKeys {
                 .putUnencodedChars(query.key().getId() + query.getSource(stage).manifestHashes())
                 .putBytes(query.plan().toByteArray())
                 .putInt(stage.id);
+        query.getSource(stage).resultJobIds().forEach(hasher::putUnencodedChars);
         for (StageExecution producer :
                 Traverser.<StageExecution>forGraph(consumer -> consumer.inputs).breadthFirst(stage.inputs)) {
             hasher.putLong(producer.consumedChecksum);

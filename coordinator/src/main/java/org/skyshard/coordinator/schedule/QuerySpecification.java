@@ -35,7 +35,8 @@ public record QuerySpecification(
                 plan,
                 stageChunks,
                 Collections.nCopies(
-                        plan.getStagesCount(), new StageSource(releaseName, List.of(manifestHash), replicas, null)),
+                        plan.getStagesCount(),
+                        new StageSource(releaseName, List.of(manifestHash), List.of(), replicas, null)),
                 interactive,
                 "",
                 "");

@@ -9,11 +9,13 @@ import org.skyshard.exchange.protocol.StoredRows;
  * The stored data that one stage reads.
  *
  * @param manifestHashes all that the query pins, starting with that of the stage's chunks
+ * @param resultJobIds the jobs of all personal tables and results that the query pins
  * @param storedRows returns the rows of a unit of the stage's RESULT scan; null if it has none
  */
 public record StageSource(
         String releaseName,
         List<String> manifestHashes,
+        List<String> resultJobIds,
         ChunkReplicas replicas,
         @Nullable IntFunction<StoredRows> storedRows) {
     String getManifestHash() {

@@ -14,11 +14,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -57,9 +59,14 @@ class ClusterClockTest {
     }
 
     private ClusterClock createClock(long errorMillis) {
+        return createClock(nodes.getFirst(), errorMillis);
+    }
+
+    /** The clock has the failure domain of {@code machine}. */
+    private ClusterClock createClock(ClusterRuntime machine, long errorMillis) {
         ClusterRuntime runtime = nodes.getFirst();
         return new ClusterClock(
-                runtime.getConfiguration(),
+                machine.getConfiguration(),
                 runtime.getMembership(),
                 new NodeHealth(
                         runtime.getConfiguration(),
@@ -67,6 +74,7 @@ class ClusterClockTest {
                         runtime.getCounters(),
                         runtime.getMembership(),
                         runtime.getChannels()),
+                () -> NodeRegistration.countKnownFailureDomains(runtime.getMetadataStore()),
                 () -> System.currentTimeMillis() + errorMillis);
     }
 
@@ -76,6 +84,33 @@ class ClusterClockTest {
                 .isGreaterThan(millis - DAY_MILLIS);
         assertThat(clock.hasPassed(millis + DAY_MILLIS)).isFalse();
         assertThat(clock.hasPassed(millis - 31 * DAY_MILLIS)).isTrue();
+    }
+
+    @Test
+    void doesNotConfirmAClockByAWorkerOfItsOwnFailureDomain() throws IOException {
+        try (MetadataMember _ = new MetadataMember(
+                MemberConfiguration.createLocal(metadataAddress, 0, directory.resolve("metadata")))) {
+            try {
+                Membership membership =
+                        startNode("coordinator", NodeRole.COORDINATOR).getMembership();
+                ClusterRuntime machine = startNode("worker-0", NodeRole.WORKER);
+                assertExpiresNothingEarly(createClock(machine, 0));
+
+                startNode("worker-1", NodeRole.WORKER);
+                nodes.removeLast().close();
+                await().until(() -> membership.getWorkers().size() == 1);
+                for (long errorMillis : List.of(30 * DAY_MILLIS, -30 * DAY_MILLIS)) {
+                    firstWorkerErrorMillis = errorMillis;
+                    ClusterClock clock = createClock(machine, errorMillis);
+                    clock.synchronize();
+                    assertThat(clock.hasPassed(System.currentTimeMillis() + DAY_MILLIS))
+                            .isFalse();
+                    assertThatThrownBy(clock::getLatestMillis).hasMessageContaining("confirm this coordinator's clock");
+                }
+            } finally {
+                nodes.forEach(ClusterRuntime::close);
+            }
+        }
     }
 
     @Test

@@ -26,6 +26,22 @@ class OutputKeysTest {
                 new QuerySpecification(key, plan.build(), "dr1", "hash", Map.of(), null, false), stages.get(stageId));
     }
 
+    private ByteString computeKeyOfTable(String resultJobId) {
+        QueryPlan plan =
+                QueryPlan.newBuilder().addStages(stages.getFirst().stage).build();
+        StageSource source = new StageSource("dr1", List.of("hash"), List.of(resultJobId), null, null);
+        return OutputKeys.computeKey(
+                new QuerySpecification(QueryKey.getDefaultInstance(), plan, Map.of(), List.of(source), false, "", ""),
+                stages.getFirst());
+    }
+
+    @Test
+    void dependsOnTheJobsOfPersonalTables() {
+        assertThat(computeKeyOfTable("first"))
+                .isEqualTo(computeKeyOfTable("first"))
+                .isNotEqualTo(computeKeyOfTable("second"));
+    }
+
     @Test
     void dependsOnJobPlanStageAndUpstreamRowsButNotOnEpoch() {
         stages.get(1).inputs.add(stages.get(0));

@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.ClusterRuntime;
@@ -157,6 +159,17 @@ class CoordinatorPartitionTest {
         long forwardedCount = getCount("forwarded_requests");
         assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
         assertThat(getCount("forwarded_requests")).isGreaterThan(forwardedCount);
+    }
+
+    /** The statement's job is stored before the partition is detected. It reads no chunk, so it fails with UNAVAILABLE here. */
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void handsOverTheJobOfATableChangeInsteadOfRepeatingIt() {
+        isUnreachable = nodeId -> nodeId.startsWith("worker");
+        long forwardedCount = getCount("forwarded_requests");
+        assertThat(client.fetchRows("CREATE TABLE mydb.once AS SELECT AVG(seeing) AS seeing FROM visit"))
+                .hasSize(1);
+        assertThat(getCount("forwarded_requests")).isEqualTo(forwardedCount);
     }
 
     @Test

@@ -1,13 +1,20 @@
 package org.skyshard.coordinator.job.store;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The right to change an active job in one epoch. The compare-and-set of each change checks that it still holds. */
 public record JobLease(JobStore store, QueryKey key) {
+    private static final Logger LOG = LoggerFactory.getLogger(JobLease.class);
     private static final int MAXIMUM_RESUMPTION_COUNT = 50;
 
     /** The job has ended or has another owner. */
@@ -56,12 +63,38 @@ public record JobLease(JobStore store, QueryKey key) {
         return JobStore.isActive(record) && record.getEpoch() == key.getEpoch();
     }
 
-    public JobRecord updateRecord(Consumer<JobRecord.Builder> change) {
-        return store.updateRecord(key.getId(), record -> {
-            if (!isValid(record.build())) {
-                throw new LostException(key);
+    /** Ends the job in phase ERROR, without the error's details if the metadata store refuses a record that has them. */
+    public void failJob(SkyshardException failure, long endMillis, Map<String, Long> counters) {
+        Consumer<JobRecord.Builder> ending =
+                record -> record.setPhase(JobRecord.Phase.ERROR).setEndTime(endMillis);
+        try {
+            updateRecord(ending.andThen(
+                    record -> record.setError(JobErrors.createFailure(failure)).putAllCounters(counters)));
+        } catch (SkyshardException e) {
+            if (e instanceof LostException || e.getCode().isRetryable()) {
+                throw e;
             }
-            change.accept(record);
-        });
+            LOG.warn("cannot store the error of job {}: {}", key.getId(), e.getMessage(), failure);
+            updateRecord(ending.andThen(record -> record.setError(JobErrors.createFailure(new SkyshardException(
+                    failure.getCode(), "the error could not be stored; see the coordinator's log")))));
+        }
+    }
+
+    public JobRecord updateRecord(Consumer<JobRecord.Builder> change) {
+        return updateRecord(change, List::of);
+    }
+
+    /** See {@link JobStore#updateRecord(String, Consumer, Supplier)}. */
+    public JobRecord updateRecord(
+            Consumer<JobRecord.Builder> change, Supplier<List<MetadataOperation>> otherOperations) {
+        return store.updateRecord(
+                key.getId(),
+                record -> {
+                    if (!isValid(record.build())) {
+                        throw new LostException(key);
+                    }
+                    change.accept(record);
+                },
+                otherOperations);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -164,7 +165,7 @@ public final class JobStore {
         long writeSequence = getWriteSequence();
         long writeId = ThreadLocalRandom.current().nextLong();
         try {
-            JobRecord updated = updateRecord(id, checkedChange, writeId, true);
+            JobRecord updated = updateRecord(id, checkedChange, List::of, writeId, true);
             if (updated.getWriteId() == writeId) {
                 return updated;
             }
@@ -174,7 +175,7 @@ public final class JobStore {
             }
         }
         barrier.awaitWriteAfter(writeSequence);
-        return updateRecord(id, checkedChange, writeId, false);
+        return updateRecord(id, checkedChange, List::of, writeId, false);
     }
 
     /**
@@ -182,11 +183,38 @@ public final class JobStore {
      * record, and throws to refuse. If this method throws UNAVAILABLE, the change may have been applied.
      */
     public JobRecord updateRecord(String id, Consumer<JobRecord.Builder> change) {
-        return updateRecord(id, change, ThreadLocalRandom.current().nextLong(), true);
+        return updateRecord(id, change, List::of);
+    }
+
+    /** Commits {@code otherOperations} together with the change. They are computed again after each run of it. */
+    JobRecord updateRecord(
+            String id, Consumer<JobRecord.Builder> change, Supplier<List<MetadataOperation>> otherOperations) {
+        return updateRecord(
+                id, change, otherOperations, ThreadLocalRandom.current().nextLong(), true);
+    }
+
+    /** Returns the operations that delete a job and its table, or none if the job holds no table. */
+    public List<MetadataOperation> createDropOperations(String id, long destructionMillis) {
+        VersionedRecord current = findVersionedRecord(id).orElse(null);
+        if (current == null || !TableDirectory.holdsTable(current.record())) {
+            return List.of();
+        }
+        JobRecord tombstone = current.record().toBuilder()
+                .setDeleted(true)
+                .setDestructionTime(destructionMillis)
+                .build();
+        List<MetadataOperation> operations = getDerivedOperations(current.record(), tombstone, false);
+        operations.add(
+                new MetadataOperation.Update(JobIds.getRecordPath(id), tombstone.toByteArray(), current.version()));
+        return operations;
     }
 
     private JobRecord updateRecord(
-            String id, Consumer<JobRecord.Builder> change, long writeId, boolean usesWrittenRecords) {
+            String id,
+            Consumer<JobRecord.Builder> change,
+            Supplier<List<MetadataOperation>> otherOperations,
+            long writeId,
+            boolean usesWrittenRecords) {
         for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
             VersionedRecord current = (attempt == 0 && usesWrittenRecords
                             ? findRecentRecord(id)
@@ -202,6 +230,7 @@ public final class JobStore {
             }
             JobRecord updated = builder.setWriteId(writeId).build();
             List<MetadataOperation> operations = getDerivedOperations(current.record(), updated, attempt > 0);
+            operations.addAll(otherOperations.get());
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {

@@ -47,6 +47,11 @@ public final class TableDirectory {
                 .findFirst();
     }
 
+    /** Returns the value of {@code JobRecord.dropped_job_id} for a DROP TABLE of {@code name}. */
+    public static String getDroppedJobId(List<PersonalTableList.Entry> entries, String name) {
+        return findEntry(entries, name).map(PersonalTableList.Entry::getJobId).orElse("none");
+    }
+
     public void setByteLimits(Function<String, OptionalLong> limits) {
         byteLimitsByUser = limits;
     }

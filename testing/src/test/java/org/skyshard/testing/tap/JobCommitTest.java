@@ -1,0 +1,266 @@
+package org.skyshard.testing.tap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.setting.Settings;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.tap.TapServer;
+import org.skyshard.testing.ProcessCluster;
+
+/** Adds a coordinator in this JVM to a cluster, and delays or fails chosen commits of its job records. */
+class JobCommitTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    /** {@code action} replaces the first commit of a matching record, and receives that commit. */
+    private record CommitFault(Predicate<JobRecord> matches, Consumer<Runnable> action) {}
+
+    private static final AtomicReference<CommitFault> FAULT = new AtomicReference<>();
+
+    @TempDir
+    static Path directory;
+
+    private static ProcessCluster cluster;
+    private static ClusterRuntime runtime;
+    private static CoordinatorNode coordinator;
+    private static TapServer server;
+    private static TapClient client;
+    private static TapClient peer;
+    private static ReleaseClient releases;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
+        peer = new TapClient(cluster.getUrl(0));
+        releases = new ReleaseClient(cluster.getUrl(0));
+        releases.generateRelease(GenerateRequest.createDefault("dr1", 500, LoadOptions.DEFAULT), _ -> {});
+        releases.generateRelease(GenerateRequest.createDefault("dr2", 700, LoadOptions.DEFAULT), _ -> {});
+        releases.publishRelease("dr1");
+        runtime =
+                new ClusterRuntime(NodeConfiguration.createLocal(
+                        "coordinator-1",
+                        NodeRole.COORDINATOR,
+                        directory.resolve("coordinator"),
+                        cluster.getMetadataAddresses(),
+                        new Settings(Map.of()))) {
+                    @Override
+                    public MetadataStore getMetadataStore() {
+                        return interceptCommits(super.getMetadataStore());
+                    }
+                };
+        coordinator = new CoordinatorNode(runtime);
+        coordinator.start();
+        server = TapServer.start(runtime, coordinator);
+        runtime.registerNode();
+        client = new TapClient(server.getUrl());
+    }
+
+    @AfterEach
+    void checkThatTheFaultOccurred() {
+        assertThat(FAULT.getAndSet(null)).isNull();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        peer.close();
+        releases.close();
+        server.close();
+        coordinator.close();
+        runtime.close();
+        cluster.close();
+    }
+
+    private static MetadataStore interceptCommits(MetadataStore store) {
+        return Reflection.newProxy(MetadataStore.class, (_, method, arguments) -> {
+            CommitFault fault = FAULT.get();
+            if (fault != null && method.getName().equals("commit") && arguments[0] instanceof List<?> list) {
+                List<MetadataOperation> operations =
+                        list.stream().map(MetadataOperation.class::cast).toList();
+                for (MetadataOperation operation : operations) {
+                    if (fault.matches().test(parseRecord(operation)) && FAULT.compareAndSet(fault, null)) {
+                        fault.action().accept(() -> store.commit(operations));
+                        return null;
+                    }
+                }
+            }
+            try {
+                return method.invoke(store, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+    }
+
+    private static JobRecord parseRecord(MetadataOperation operation) throws InvalidProtocolBufferException {
+        return JobRecord.parseFrom(
+                switch (operation) {
+                    case MetadataOperation.Create(String path, byte[] data)
+                    when path.startsWith(JobIds.ROOT + "/") -> data;
+                    case MetadataOperation.Update(String path, byte[] data, int _)
+                    when path.startsWith(JobIds.ROOT + "/") -> data;
+                    default -> new byte[0];
+                });
+    }
+
+    private static Predicate<JobRecord> hasPhase(JobRecord.Phase phase) {
+        return record -> record.getPhase() == phase;
+    }
+
+    private static SkyshardException createOutage() {
+        return new SkyshardException(ErrorCode.UNAVAILABLE, "no metadata quorum is reachable");
+    }
+
+    private static JobSummary waitForJob(String jobId) {
+        return await().atMost(TIMEOUT).until(() -> peer.getJob(jobId), JobSummary::isFinal);
+    }
+
+    private static String submitJob(String sql) {
+        return client.submitJob(new TapQuery(sql, "csv"));
+    }
+
+    private static void replaceTable(String name, int value) {
+        peer.fetchRows("DROP TABLE IF EXISTS mydb." + name);
+        peer.fetchRows("CREATE TABLE mydb." + name + " AS SELECT " + value + " AS x");
+    }
+
+    private static void assertTableHolds(String name, int value) {
+        assertThat(peer.fetchRows("SELECT x FROM mydb." + name)).containsExactly(List.of(Integer.toString(value)));
+    }
+
+    @Test
+    void readsTheReleaseThatItNamesAfterTheCommitOfItsPinsFails() {
+        FAULT.set(new CommitFault(record -> !record.getManifestHash().isEmpty(), _ -> {
+            releases.publishRelease("dr2");
+            throw createOutage();
+        }));
+        JobSummary job = waitForJob(submitJob("SELECT COUNT(*) FROM object WHERE SIN(ra) < 2"));
+        assertThat(job.release()).isEqualTo("dr2");
+        assertThat(peer.openResult(job.id()).readCsvRows()).containsExactly(List.of("700"));
+    }
+
+    @Test
+    void discardsItsLedgersWhenTapSchemaHasChanged() {
+        FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.COMPLETED), _ -> {
+            replaceTable("listed", 1);
+            throw createOutage();
+        }));
+        JobSummary job =
+                waitForJob(submitJob("SELECT COUNT(*) FROM TAP_SCHEMA.tables WHERE table_name = 'mydb.listed'"));
+        assertThat(peer.openResult(job.id()).readCsvRows()).containsExactly(List.of("1"));
+    }
+
+    /** The statement's job is stored, but its submission fails, and the user repeats the statement elsewhere. */
+    @Test
+    void neverDropsALaterTableOfTheSameName() {
+        for (boolean tableExists : List.of(true, false)) {
+            String name = "reused_" + tableExists;
+            if (tableExists) {
+                replaceTable(name, 1);
+            }
+            AtomicReference<Runnable> delayedCommit = new AtomicReference<>();
+            FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.QUEUED), commit -> {
+                delayedCommit.set(commit);
+                throw createOutage();
+            }));
+            assertThatThrownBy(() -> client.fetchRows("DROP TABLE IF EXISTS mydb." + name))
+                    .isInstanceOf(SkyshardException.class);
+            replaceTable(name, 2);
+            delayedCommit.get().run();
+            await().atMost(TIMEOUT).until(() -> peer.listJobs(100).stream().allMatch(JobSummary::isFinal));
+            assertTableHolds(name, 2);
+        }
+    }
+
+    @Test
+    void keepsTheTableOfAnAbortedDrop() {
+        replaceTable("kept", 1);
+        CountDownLatch commitReached = new CountDownLatch(1);
+        CountDownLatch aborted = new CountDownLatch(1);
+        AtomicBoolean commitEnded = new AtomicBoolean();
+        FAULT.set(new CommitFault(
+                record -> record.getDeleted() && record.getTableName().equals("kept"), commit -> {
+                    commitReached.countDown();
+                    Uninterruptibles.awaitUninterruptibly(aborted);
+                    Thread.interrupted();
+                    try {
+                        commit.run();
+                    } finally {
+                        commitEnded.set(true);
+                    }
+                }));
+        String jobId = submitJob("DROP TABLE mydb.kept");
+        assertThat(Uninterruptibles.awaitUninterruptibly(commitReached, TIMEOUT))
+                .isTrue();
+        peer.abortJob(jobId);
+        aborted.countDown();
+        await().atMost(TIMEOUT).untilTrue(commitEnded);
+        assertThat(peer.getJob(jobId).phase()).isEqualTo("ABORTED");
+        assertTableHolds("kept", 1);
+    }
+
+    @Test
+    void keepsAnAttachmentWhoseCommitHasAnUnknownOutcome() {
+        String jobId = waitForJob(submitJob("SELECT 1")).id();
+        FAULT.set(new CommitFault(record -> record.getAttachmentsCount() > 0, commit -> {
+            commit.run();
+            throw createOutage();
+        }));
+        byte[] data = {1, 2, 3};
+        assertThatThrownBy(() -> coordinator.getJobService().writeAttachment(jobId, "layout", data))
+                .hasMessageContaining("quorum");
+        assertThat(coordinator.getJobService().readAttachment(jobId, "layout")).contains(data);
+    }
+
+    @Test
+    void shortensAnErrorThatQuotesALongLiteral() {
+        JobSummary job =
+                waitForJob(submitJob("SELECT * FROM object WHERE object_id IN ('" + "1,".repeat(500_000) + "')"));
+        assertThat(job.error().getCode()).isEqualTo(ErrorCode.INVALID_QUERY);
+        assertThat(job.error().getMessage()).contains("characters omitted").hasSizeLessThan(2100);
+    }
+
+    @Test
+    void endsAJobWhoseErrorCannotBeStored() {
+        FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.ERROR), _ -> {
+            throw new SkyshardException(ErrorCode.LIMIT_EXCEEDED, "the commit exceeds the limit");
+        }));
+        assertThat(waitForJob(submitJob("SELECT unknown_column FROM object")).error())
+                .hasMessageContaining("could not be stored");
+    }
+}
