@@ -32,6 +32,11 @@ public class SkyshardException extends RuntimeException {
             case IOException _, UncheckedIOException _ ->
                 new SkyshardException(ErrorCode.UNAVAILABLE, "I/O error: " + failure.getMessage(), failure);
             case InterruptedException _ -> new SkyshardException(ErrorCode.CANCELLED, "interrupted", failure);
+            // Compiled code raises the fault of a truncated or unreadable mapped file late, possibly outside its
+            // reader.
+            case InternalError _
+            when String.valueOf(failure.getMessage()).contains("unsafe memory access") ->
+                new SkyshardException(ErrorCode.CORRUPT_DATA, "a mapped file is truncated or unreadable", failure);
             case OutOfMemoryError _ ->
                 new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "out of memory: " + failure.getMessage(), failure);
             default -> new SkyshardException(ErrorCode.INTERNAL, "internal error: " + failure, failure);

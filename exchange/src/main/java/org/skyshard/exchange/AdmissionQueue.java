@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the requests that run at once, and shares the slots fairly: a free slot goes to the waiting user who has the
  * fewest, and no user gets the last quarter, so that a newcomer never waits for another user's eight-hour scans.
- * Thread-safe.
+ * A request may need several slots; one that exceeds a user's share runs as that user's only request. Thread-safe.
  */
 public final class AdmissionQueue {
     private static final int AVERAGED_REQUEST_COUNT = 32;
@@ -34,10 +34,11 @@ public final class AdmissionQueue {
 
     private long nextSequence;
     private int waitingCount;
+    private int usedSlotCount;
 
     private static final class UserRequests {
         final Queue<Ticket> waiting = new ArrayDeque<>();
-        int runningCount;
+        int usedSlotCount;
     }
 
     /** A position in the queue, and then a slot. Closing gives up either. */
@@ -45,12 +46,15 @@ public final class AdmissionQueue {
         private final String user;
         private final UserRequests requests;
         private final long sequence;
+        private final int weight;
         private final Consumer<Ticket> admissionListener;
         private final CountDownLatch admission = new CountDownLatch(1);
         private long admissionNanos;
         private boolean closed;
 
-        private Ticket(String user, UserRequests requests, long sequence, Consumer<Ticket> admissionListener) {
+        private Ticket(
+                String user, UserRequests requests, long sequence, int weight, Consumer<Ticket> admissionListener) {
+            this.weight = weight;
             this.admissionListener = admissionListener;
             this.user = user;
             this.requests = requests;
@@ -130,9 +134,18 @@ public final class AdmissionQueue {
     }
 
     /** The listener runs under this queue's lock, and must not block. */
-    public synchronized Ticket enqueue(String user, Consumer<Ticket> admissionListener) {
+    public Ticket enqueue(String user, Consumer<Ticket> admissionListener) {
+        return enqueue(user, 1, admissionListener);
+    }
+
+    /** Requests {@code weight} slots at once. A request for more than all slots waits until it runs alone. */
+    public Ticket enqueueWeighted(String user, int weight) {
+        return enqueue(user, weight, _ -> {});
+    }
+
+    private synchronized Ticket enqueue(String user, int weight, Consumer<Ticket> admissionListener) {
         UserRequests requests = users.computeIfAbsent(user, _ -> new UserRequests());
-        Ticket ticket = new Ticket(user, requests, nextSequence++, admissionListener);
+        Ticket ticket = new Ticket(user, requests, nextSequence++, weight, admissionListener);
         requests.waiting.add(ticket);
         waitingCount++;
         admitRequests();
@@ -142,21 +155,23 @@ public final class AdmissionQueue {
     public synchronized void admitRequests() {
         int slots = slotCount.getAsInt();
         int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
-        while (runningTickets.size() < slots && waitingCount > 0) {
+        while (usedSlotCount < slots && waitingCount > 0) {
             UserRequests next = null;
             for (UserRequests requests : users.values()) {
                 if (!requests.waiting.isEmpty()
-                        && requests.runningCount < userSlots
+                        && requests.usedSlotCount + Math.min(userSlots, requests.waiting.element().weight) <= userSlots
                         && (next == null || isBefore(requests, next))) {
                     next = requests;
                 }
             }
-            if (next == null) {
+            // Lighter requests do not overtake the next one, which would then never fit.
+            if (next == null || usedSlotCount + Math.min(slots, next.waiting.element().weight) > slots) {
                 return;
             }
-            next.runningCount++;
             waitingCount--;
             Ticket ticket = next.waiting.remove();
+            next.usedSlotCount += ticket.weight;
+            usedSlotCount += ticket.weight;
             ticket.admissionNanos = nanoClock.getAsLong();
             runningTickets.add(ticket);
             ticket.admission.countDown();
@@ -165,8 +180,8 @@ public final class AdmissionQueue {
     }
 
     private static boolean isBefore(UserRequests first, UserRequests second) {
-        return first.runningCount != second.runningCount
-                ? first.runningCount < second.runningCount
+        return first.usedSlotCount != second.usedSlotCount
+                ? first.usedSlotCount < second.usedSlotCount
                 : first.waiting.element().sequence < second.waiting.element().sequence;
     }
 
@@ -176,7 +191,8 @@ public final class AdmissionQueue {
         }
         ticket.closed = true;
         if (ticket.isAdmitted()) {
-            ticket.requests.runningCount--;
+            ticket.requests.usedSlotCount -= ticket.weight;
+            usedSlotCount -= ticket.weight;
             runningTickets.remove(ticket);
             long heldNanos = nanoClock.getAsLong() - ticket.admissionNanos;
             meanHeldNanos = meanHeldNanos == 0
@@ -186,7 +202,7 @@ public final class AdmissionQueue {
             ticket.requests.waiting.remove(ticket);
             waitingCount--;
         }
-        if (ticket.requests.runningCount == 0 && ticket.requests.waiting.isEmpty()) {
+        if (ticket.requests.usedSlotCount == 0 && ticket.requests.waiting.isEmpty()) {
             users.remove(ticket.user);
         }
         admitRequests();

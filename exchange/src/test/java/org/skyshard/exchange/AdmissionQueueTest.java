@@ -61,4 +61,22 @@ class AdmissionQueueTest {
         assertThat(queue.getRunningCount()).isZero();
         assertThat(queue.getWaitingCount()).isZero();
     }
+
+    @Test
+    void sharesSlotsByWeight() {
+        Ticket first = queue.enqueueWeighted("heavy", 4);
+        Ticket second = queue.enqueueWeighted("heavy", 4);
+        Ticket light = queue.enqueueWeighted("light", 3);
+        Ticket oversized = queue.enqueueWeighted("large", 20);
+        Ticket late = queue.enqueue("late");
+        assertThat(List.of(first, second, light, oversized, late))
+                .filteredOn(Ticket::isAdmitted)
+                .containsExactly(first, light);
+        second.close();
+        first.close();
+        light.close();
+        assertThat(List.of(oversized, late)).filteredOn(Ticket::isAdmitted).containsExactly(oversized);
+        oversized.close();
+        assertThat(late.isAdmitted()).isTrue();
+    }
 }

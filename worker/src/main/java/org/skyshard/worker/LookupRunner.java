@@ -24,6 +24,7 @@ import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.api.SharedScan;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -74,6 +75,7 @@ final class LookupRunner implements ChunkTaskRunner {
         private final Stage stage;
         private final ReleaseManifest manifest;
         private final Map<String, int[]> columnsByTable = new LinkedHashMap<>();
+        private final int columnCount;
         private final boolean readsOnlySlices;
         private final Map<Integer, PlannedChunk> plannedChunks = new HashMap<>();
         private final List<String> childTables;
@@ -93,6 +95,9 @@ final class LookupRunner implements ChunkTaskRunner {
                     .filter(source -> source.getSource() == Scan.Source.SLICE)
                     .forEach(source -> columnsByTable.merge(
                             source.getTable(), Ints.toArray(source.getColumnsList()), Ints::concat));
+            this.columnCount = Math.max(
+                    Stages.streamScans(stage).mapToInt(Scan::getColumnsCount).sum(),
+                    PlanTypes.getOutputTypes(stage.getRoot()).size());
             this.readsOnlySlices = Stages.streamScans(stage)
                     .filter(source -> source.getTable().equals(stage.getSliceTable()))
                     .allMatch(source -> source.getSource() == Scan.Source.SLICE);
@@ -142,6 +147,7 @@ final class LookupRunner implements ChunkTaskRunner {
             try (ChunkVisit visit = planned.visit()) {
                 for (Slice slice : planned.slices()) {
                     task.checkCancelled();
+                    task.reserveBatchMemory(columnCount, slice.endRow() - slice.firstRow());
                     scan.execute(visit, slice, List.of(instance));
                     SkyshardException failure = instance.getFailure();
                     if (failure != null) {

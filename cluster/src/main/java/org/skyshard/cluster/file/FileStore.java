@@ -42,4 +42,10 @@ public interface FileStore {
 
     /** Returns the free bytes of the healthy disks, less the headroom reserved for checkpoints and repair. */
     long getAvailableBytes();
+
+    /** Returns the data directory for a new file that a component keeps outside the store: a healthy one, chosen by free space. */
+    Path chooseDataDirectory();
+
+    /** Returns the data directories that are not hung. */
+    List<Path> listDataDirectories();
 }

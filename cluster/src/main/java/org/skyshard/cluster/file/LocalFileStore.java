@@ -2,6 +2,7 @@ package org.skyshard.cluster.file;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.io.InputStream;
@@ -149,6 +150,16 @@ public final class LocalFileStore implements FileStore {
     public Path createTemporaryPath() {
         long number = temporaryFileCount.incrementAndGet();
         return chooseDirectory().temporaryDirectory.resolve(Long.toString(number));
+    }
+
+    @Override
+    public Path chooseDataDirectory() {
+        return chooseDirectory().getPath();
+    }
+
+    @Override
+    public List<Path> listDataDirectories() {
+        return Lists.transform(listResponsiveDirectories(), DataDirectory::getPath);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class QueryClassifier {
         for (int id = 0; id < query.plan().getStagesCount(); id++) {
             Stage stage = query.plan().getStages(id);
             StageChunks chunks = stageChunks.get(id);
-            if (chunks != null && !(stage.hasRowLimit() && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT)) {
+            if (chunks != null && !hasSmallLimit(stage)) {
                 if (stage.getConstraintsCount() == 0
                         || readsMostRows(query, stage, chunks)
                         || chunks.estimatedByteCount()
@@ -56,6 +56,18 @@ final class QueryClassifier {
                     .sum();
         }
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
+    }
+
+    /** Returns whether the stage's row limit bounds both its rows and their decoded size. */
+    static boolean hasSmallLimit(Stage stage) {
+        return stage.hasRowLimit()
+                && stage.getRowLimit() <= MAXIMUM_ROW_LIMIT
+                && stage.getRowLimit()
+                                * Long.BYTES
+                                * Stages.streamScans(stage)
+                                        .mapToLong(Scan::getColumnsCount)
+                                        .sum()
+                        <= MAXIMUM_BYTES_PER_CHUNK;
     }
 
     /** An interactive task has one thread, so constraints that prune little leave a scan much faster. */

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,13 +97,27 @@ public final class QueryScope {
         return Partials.createName(series, partialCount.incrementAndGet());
     }
 
-    private Path getDirectory() {
-        return owner.getRootDirectory(isJob).resolve(queryId);
+    private Path getDirectory(Path dataDirectory) {
+        return QueryScopes.getRootDirectory(dataDirectory, isJob).resolve(queryId);
+    }
+
+    private List<Path> listDirectories() {
+        return Lists.transform(owner.fileStore.listDataDirectories(), this::getDirectory);
+    }
+
+    /** Returns the file's path on the disk that has it, or else on the last disk. */
+    private Path findPath(String name) {
+        List<Path> paths = Lists.transform(listDirectories(), directory -> directory.resolve(name));
+        return paths.subList(0, paths.size() - 1).stream()
+                .filter(Files::exists)
+                .findFirst()
+                .orElse(paths.getLast());
     }
 
     Path createPartialPath() throws IOException {
         hasDirectory = true;
-        return Files.createDirectories(getDirectory()).resolve(createPartialName());
+        return Files.createDirectories(getDirectory(owner.fileStore.chooseDataDirectory()))
+                .resolve(createPartialName());
     }
 
     void addFile(PartialFile file) throws IOException {
@@ -115,8 +130,12 @@ public final class QueryScope {
     void restoreFiles() {
         hasDirectory = true;
         hasSealedFiles = true;
+        listDirectories().stream().filter(Files::exists).forEach(this::restoreDirectory);
+    }
+
+    private void restoreDirectory(Path directory) {
         try {
-            for (Path path : MoreFiles.listFiles(getDirectory())) {
+            for (Path path : MoreFiles.listFiles(directory)) {
                 if (Files.exists(PartialFile.getIndexPath(path))) {
                     diskByteCount.addAndGet(Files.size(path));
                 } else if (!path.toString().endsWith(PartialFile.INDEX_SUFFIX)) {
@@ -129,7 +148,7 @@ public final class QueryScope {
     }
 
     PartialFile getFile(String name) {
-        return owner.openFiles.get(getDirectory().resolve(name), PartialFile::openFile);
+        return owner.openFiles.get(findPath(name), PartialFile::openFile);
     }
 
     /** Returns the part of {@code partial} whose files exist and pass {@code verification}, or the default instance. */
@@ -137,7 +156,7 @@ public final class QueryScope {
         List<Partial> intact = new ArrayList<>();
         for (String name : Partials.listFileNames(partial)) {
             try {
-                PartialFile file = PartialFile.openFile(getDirectory().resolve(name));
+                PartialFile file = PartialFile.openFile(findPath(name));
                 verification.accept(file);
                 intact.add(file.index().getPartial());
             } catch (SkyshardException e) {
@@ -163,7 +182,7 @@ public final class QueryScope {
     /** Frees everything, including memory that a failed operator did not release. Requires that no task runs. */
     void close() {
         if (hasDirectory) {
-            deleteTree(getDirectory());
+            listDirectories().forEach(QueryScope::deleteTree);
         }
         outputMemory.release(outputMemory.getReservedBytes());
         memory.release(memory.getReservedBytes());

@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class QueryScopes {
     private static final Logger LOG = LoggerFactory.getLogger(QueryScopes.class);
 
-    private final NodeConfiguration configuration;
     final NodeInfo localNode;
     private final Membership membership;
     private final RpcChannels channels;
@@ -62,7 +63,6 @@ public final class QueryScopes {
             Membership membership,
             RpcChannels channels,
             FileStore fileStore) {
-        this.configuration = configuration;
         this.localNode = localNode;
         this.membership = membership;
         this.channels = channels;
@@ -92,13 +92,19 @@ public final class QueryScopes {
         return leaseDuration;
     }
 
-    Path getRootDirectory(boolean isJob) {
-        return configuration.dataDirectory().resolve(isJob ? "partials/async" : "partials/sync");
+    static Path getRootDirectory(Path dataDirectory, boolean isJob) {
+        return dataDirectory.resolve(isJob ? "partials/async" : "partials/sync");
     }
 
     private void restoreScopes(boolean isJob) {
-        for (String queryId :
-                Objects.requireNonNullElse(getRootDirectory(isJob).toFile().list(), new String[0])) {
+        Set<String> queryIds = new HashSet<>();
+        for (Path dataDirectory : fileStore.listDataDirectories()) {
+            Collections.addAll(
+                    queryIds,
+                    Objects.requireNonNullElse(
+                            getRootDirectory(dataDirectory, isJob).toFile().list(), new String[0]));
+        }
+        for (String queryId : queryIds) {
             QueryScope scope = createScope(queryId, isJob, false);
             scope.restoreFiles();
             // A job may have ended while this node was down.

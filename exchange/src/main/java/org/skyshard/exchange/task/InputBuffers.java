@@ -1,12 +1,12 @@
 package org.skyshard.exchange.task;
 
-import java.util.concurrent.Semaphore;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 
 /**
  * Bounds the memory in which a node's scans receive and decode their inputs, on the heap and in network buffers. Work that
- * does not fit waits in order of arrival. Small inputs have a share of their own, so that no long merge delays them. Thread-safe.
+ * does not fit waits, and users share the memory fairly. Small inputs have a share of their own, so that no long merge delays them. Thread-safe.
  */
 final class InputBuffers {
     private static final int UNIT_BYTES = 1 << 20;
@@ -22,14 +22,20 @@ final class InputBuffers {
     /** Hundreds of merges become ready at the end of a shared pass. Interleaved, their states would outlive the young generation. */
     private final StartLimiter startLimiter;
 
-    private final Semaphore smallInputs;
-    private final Semaphore largeInputs;
+    private final AdmissionQueue smallInputs;
+    private final AdmissionQueue largeInputs;
 
     InputBuffers(long limitBytes, int coreCount) {
         startLimiter = new StartLimiter(coreCount);
         int unitCount = (int) (limitBytes / UNIT_BYTES);
-        smallInputs = new Semaphore(Math.max(2 * SMALL_UNIT_COUNT, unitCount / 4), true);
-        largeInputs = new Semaphore(Math.max(2 * MAXIMUM_UNIT_COUNT, unitCount - unitCount / 4), true);
+        smallInputs = createQueue(unitCount / 4, SMALL_UNIT_COUNT);
+        largeInputs = createQueue(unitCount - unitCount / 4, MAXIMUM_UNIT_COUNT);
+    }
+
+    /** Whatever one user holds, another user's request of {@code maximumWeight} fits. */
+    private static AdmissionQueue createQueue(int unitCount, int maximumWeight) {
+        int slotCount = Math.max(2 * maximumWeight, unitCount);
+        return new AdmissionQueue(() -> slotCount, slotCount - maximumWeight);
     }
 
     /** Runs {@code work}, which reads the GATHER inputs and possibly one partition of the others, once their buffers fit. */
@@ -40,15 +46,12 @@ final class InputBuffers {
             return;
         }
         int unitCount = Math.clamp(inputBytes * COPY_COUNT / UNIT_BYTES, 1, MAXIMUM_UNIT_COUNT);
-        Semaphore permits = unitCount <= SMALL_UNIT_COUNT ? smallInputs : largeInputs;
-        permits.acquireUninterruptibly(unitCount);
-        try {
+        AdmissionQueue permits = unitCount <= SMALL_UNIT_COUNT ? smallInputs : largeInputs;
+        try (var _ = task.acquirePermits(permits, unitCount)) {
             startLimiter.runWork(task.getRequest().getUser(), () -> {
                 task.checkCancelled();
                 work.run();
             });
-        } finally {
-            permits.release(unitCount);
         }
     }
 

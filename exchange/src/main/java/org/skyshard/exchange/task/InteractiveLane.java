@@ -66,6 +66,13 @@ final class InteractiveLane implements AutoCloseable {
         return CURRENT.isBound() && CURRENT.get().hasOverrun();
     }
 
+    /** Gives the slot of the calling thread's task to the next one. */
+    static void releaseSlot() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().ticket.close();
+        }
+    }
+
     /** Describes the calling thread's task, whose request arrived at {@code arrivalNanos}. */
     static TaskTiming.Builder measureTask(long arrivalNanos) {
         Execution execution = CURRENT.get();

@@ -1,12 +1,9 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -15,7 +12,9 @@ import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.PartialWriter;
@@ -46,6 +45,11 @@ import org.slf4j.LoggerFactory;
 public final class RunningTask implements FragmentContext {
     private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
 
+    /** A value is in a page, a decoded batch and an output frame at once. */
+    private static final long BATCH_BYTES_PER_VALUE = 2 * Long.BYTES;
+
+    private static final long MINIMUM_WIDE_BATCH_BYTES = 4 << 20;
+
     private final TaskExecutor executor;
     private final TaskRequest request;
     private final Stage stage;
@@ -54,11 +58,12 @@ public final class RunningTask implements FragmentContext {
     private final QueryScope scope;
     private final SealInterval sealInterval;
     private final @Nullable GroupedInputs groupedInputs;
-    private final AtomicBoolean holdsIsolationPermit = new AtomicBoolean();
     private final LongAdder unreportedNanos = new LongAdder();
     private final LongAdder unreportedBytes = new LongAdder();
     private volatile boolean started;
-    private volatile boolean holdsScanPermit;
+    private volatile AdmissionQueue.@Nullable Ticket isolationPermit;
+    private volatile AdmissionQueue.@Nullable Ticket scanPermit;
+    private volatile AdmissionQueue.@Nullable Ticket wideBatchPermit;
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
     private volatile boolean scanning;
@@ -107,29 +112,49 @@ public final class RunningTask implements FragmentContext {
 
     /** Waits until no other isolated task runs, and tells the owner that a crash would now be this task's. */
     void beginIsolatedRun() {
-        acquirePermit(executor.isolationPermit);
-        holdsIsolationPermit.set(true);
+        isolationPermit = acquirePermits(executor.isolationPermit, 1);
         started = true;
         sendEvent(TaskEvent.newBuilder());
     }
 
     /** Waits until the node has memory for one more scan task. */
     void acquireScanPermit() {
-        acquirePermit(executor.scanPermits);
-        holdsScanPermit = true;
+        scanPermit = acquirePermits(executor.scanPermits, 1);
     }
 
-    private void acquirePermit(Semaphore permits) {
-        while (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofSeconds(1))) {
-            if (stopped) {
-                throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped while it waited for a permit");
-            }
+    /** Makes an interactive task wait, without its slot, until the node has memory for a slice of this size. It keeps the memory until it ends. */
+    public void reserveBatchMemory(int columnCount, int sliceRowCount) {
+        long rowBytes = columnCount * BATCH_BYTES_PER_VALUE;
+        if (wideBatchPermit == null
+                && rowBytes * Math.min(sliceRowCount, Batch.TARGET_ROW_COUNT) >= MINIMUM_WIDE_BATCH_BYTES) {
+            InteractiveLane.releaseSlot();
+            wideBatchPermit = acquirePermits(executor.wideBatchMemory, (int) (rowBytes * Batch.TARGET_ROW_COUNT >> 20));
         }
     }
 
+    /** Waits for {@code count} permits in the turn of this task's user. Throws if the task is stopped meanwhile. */
+    AdmissionQueue.Ticket acquirePermits(AdmissionQueue permits, int count) {
+        AdmissionQueue.Ticket ticket = permits.enqueueWeighted(request.getUser(), count);
+        try {
+            while (!stopped) {
+                if (ticket.awaitAdmission(Duration.ofSeconds(1))) {
+                    return ticket;
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        ticket.close();
+        throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped while it waited for a permit");
+    }
+
     private void endIsolatedRun() {
-        if (holdsIsolationPermit.getAndSet(false)) {
-            executor.isolationPermit.release();
+        releasePermit(isolationPermit);
+    }
+
+    private static void releasePermit(AdmissionQueue.@Nullable Ticket permit) {
+        if (permit != null) {
+            permit.close();
         }
     }
 
@@ -232,9 +257,8 @@ public final class RunningTask implements FragmentContext {
     public void finish(boolean requestsChunks) {
         stop(TaskEvent.newBuilder().setRequestsChunks(requestsChunks));
         endIsolatedRun();
-        if (holdsScanPermit) {
-            executor.scanPermits.release();
-        }
+        releasePermit(scanPermit);
+        releasePermit(wideBatchPermit);
         executor.removeTask(this);
         executor.scopes.removeTask(scope, fencing);
     }

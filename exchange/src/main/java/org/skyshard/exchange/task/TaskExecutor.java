@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -22,6 +21,7 @@ import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialWriter;
@@ -49,12 +49,14 @@ public final class TaskExecutor implements AutoCloseable {
     final LongAdder scanProgressCount = new LongAdder();
 
     final LongAdder otherProgressCount = new LongAdder();
-    final Semaphore isolationPermit = new Semaphore(1, true);
+    final AdmissionQueue isolationPermit = new AdmissionQueue(() -> 1, 1);
 
     /** A scan task needs about 1 MiB that cannot spill, and as much again for each thread. */
-    final Semaphore scanPermits;
+    final AdmissionQueue scanPermits;
 
-    private final int scanPermitCount;
+    /** The mebibytes for the wide batches of interactive tasks, whose slots do not bound them. */
+    final AdmissionQueue wideBatchMemory;
+
     private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
@@ -85,9 +87,11 @@ public final class TaskExecutor implements AutoCloseable {
         int coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
         this.tables = tables;
-        this.scanPermitCount =
+        int scanPermitCount =
                 Math.max(MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
-        this.scanPermits = new Semaphore(scanPermitCount, true);
+        this.scanPermits = new AdmissionQueue(() -> scanPermitCount, Integer.MAX_VALUE);
+        this.wideBatchMemory =
+                new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
         this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(configuration, counters, membership, channels, replicatedFiles, scopes);
@@ -239,7 +243,7 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     int countScanTasks() {
-        return scanPermitCount - scanPermits.availablePermits();
+        return scanPermits.getRunningCount();
     }
 
     void removeTask(RunningTask task) {

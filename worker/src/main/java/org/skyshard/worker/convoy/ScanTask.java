@@ -70,7 +70,9 @@ final class ScanTask {
                 !demand.sliceColumns().keySet().stream().allMatch(reader.sliceTable()::equals),
                 columns.size() >= MINIMUM_WIDE_COLUMN_COUNT,
                 expensive,
-                shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE);
+                expensive ? running.getRequest().getUser() : "",
+                shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE,
+                false);
     }
 
     List<TaskPart> listParts() {

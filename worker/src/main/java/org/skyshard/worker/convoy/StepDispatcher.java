@@ -1,15 +1,18 @@
 package org.skyshard.worker.convoy;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.skyshard.exchange.task.ExecutionThreads;
@@ -36,7 +39,10 @@ final class StepDispatcher implements AutoCloseable {
     private final ExecutorService scanThreads;
     private final SchedulerLock lock;
     private final SchedulerLock.IdleThreads idleThreads;
-    private final SchedulerLock.IdleThreads idleExpensiveThreads;
+
+    /** The thread indexes of the running expensive steps, by user. Users share no convoy, so their indexes may be equal. */
+    private final SetMultimap<String, Integer> expensiveThreadIndexes = HashMultimap.create();
+
     private final Queue<Runnable> urgentActions = new ArrayDeque<>();
     private boolean timerRunning;
 
@@ -55,22 +61,26 @@ final class StepDispatcher implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 ExecutionThreads.createInteractiveFactory("scan-disk"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        scanThreads = Executors.newCachedThreadPool(
+        scanThreads = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                1,
+                TimeUnit.MINUTES,
+                new SynchronousQueue<>(),
                 settings.idlePriority()
                         ? ExecutionThreads.createIdleFactory("scan")
-                        : ExecutionThreads.createBulkFactory("scan"));
+                        : ExecutionThreads.createBulkFactory("scan"),
+                new ThreadPoolExecutor.DiscardPolicy());
         this.lock = lock;
         idleThreads = lock.new IdleThreads();
-        idleExpensiveThreads = lock.new IdleThreads();
     }
 
     void startThreads() {
         // A thread inherits the operating-system priority of its creator, so no scan thread may create these.
         diskThreads.prestartAllCoreThreads();
-        for (int i = 0; i < 2 * settings.limits().threadCount(); i++) {
+        for (int i = 0; i < settings.limits().threadCount(); i++) {
             int index = i;
-            scanThreads.execute(
-                    () -> EssentialThreadError.runEssential(() -> runScanThread(index / 2, index % 2 == 1)));
+            scanThreads.execute(() -> EssentialThreadError.runEssential(() -> runScanThread(index)));
         }
     }
 
@@ -107,9 +117,7 @@ final class StepDispatcher implements AutoCloseable {
         if (!urgentActions.isEmpty() || schedule.hasScanStep(false)) {
             idleThreads.wakeThreads(workNanos / WORK_NANOS_PER_WAKE_UP);
         }
-        if (schedule.hasScanStep(true)) {
-            idleExpensiveThreads.wakeThreads(0);
-        }
+        startExpensiveSteps();
         long delayNanos = timerRunning ? 0 : schedule.getGatheringNanos();
         if (delayNanos > 0) {
             timerRunning = true;
@@ -120,12 +128,38 @@ final class StepDispatcher implements AutoCloseable {
         }
     }
 
-    private void runScanThread(int threadIndex, boolean expensive) {
+    /** A slice can take hours and is not preempted, so a user without a running step gets a thread even if all are busy. */
+    private void startExpensiveSteps() {
+        while (true) {
+            Step step = schedule.pollConvoyStep(key -> key.expensive()
+                    && (expensiveThreadIndexes.size() < settings.limits().threadCount()
+                            || !expensiveThreadIndexes.containsKey(key.user())));
+            if (step == null) {
+                return;
+            }
+            String user = step.getVisit().getKey().user();
+            int threadIndex = IntStream.range(0, settings.limits().threadCount())
+                    .filter(index -> !expensiveThreadIndexes.containsEntry(user, index))
+                    .findFirst()
+                    .orElseThrow();
+            expensiveThreadIndexes.put(user, threadIndex);
+            Work work = workFactory.apply(step);
+            lock.runAfterRelease(() -> scanThreads.execute(() -> EssentialThreadError.runEssential(() -> {
+                Runnable completion = work.performWork(threadIndex);
+                runLocked(() -> {
+                    completion.run();
+                    expensiveThreadIndexes.remove(user, threadIndex);
+                });
+            })));
+        }
+    }
+
+    private void runScanThread(int threadIndex) {
         try {
             Runnable completion = () -> {};
             long workNanos = 0;
             while (!Thread.interrupted()) {
-                Work work = exchangeWork(completion, workNanos, expensive);
+                Work work = exchangeWork(completion, workNanos);
                 long startNanos = System.nanoTime();
                 completion = work.performWork(threadIndex);
                 workNanos = System.nanoTime() - startNanos;
@@ -136,32 +170,32 @@ final class StepDispatcher implements AutoCloseable {
     }
 
     /** Finishes the previous work and waits for the next. */
-    private Work exchangeWork(Runnable completion, long workNanos, boolean expensive) throws InterruptedException {
+    private Work exchangeWork(Runnable completion, long workNanos) throws InterruptedException {
         lock.acquire();
         try {
             completion.run();
             while (true) {
-                Work work = pollWork(expensive);
+                Work work = pollWork();
                 startSteps(workNanos);
                 if (work != null) {
                     return work;
                 }
-                (expensive ? idleExpensiveThreads : idleThreads).awaitWork();
+                idleThreads.awaitWork();
             }
         } finally {
             lock.release();
         }
     }
 
-    private @Nullable Work pollWork(boolean expensive) {
-        Runnable action = expensive ? null : urgentActions.poll();
+    private @Nullable Work pollWork() {
+        Runnable action = urgentActions.poll();
         if (action != null) {
             return _ -> {
                 action.run();
                 return () -> {};
             };
         }
-        Step step = schedule.pollScanStep(expensive);
+        Step step = schedule.pollScanStep(false);
         return step == null ? null : workFactory.apply(step);
     }
 }

@@ -6,6 +6,7 @@ package org.skyshard.worker.schedule;
  * @param readsChildren separates the short passes over a partitioned table from those over its much larger children
  * @param wide separates the requests for hundreds of columns, whose decoding alone would delay the others
  * @param expensive selects the second set of scan threads, for slices that are too long to share threads with others
+ * @param user the user of expensive requests, which share no visit with another user's; otherwise empty
  * @param tier how often the requests were split off as outliers; negative and unique for a request that shares nothing
  * @param cachedColumns separates the requests that hardly need the disk, which run while the others wait for it
  */
@@ -15,11 +16,12 @@ public record ConvoyKey(
         boolean readsChildren,
         boolean wide,
         boolean expensive,
+        String user,
         int tier,
         boolean cachedColumns) {
     public ConvoyKey(
             String manifestHash, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
-        this(manifestHash, sliceTable, readsChildren, wide, expensive, tier, false);
+        this(manifestHash, sliceTable, readsChildren, wide, expensive, "", tier, false);
     }
 
     int getThreadSetIndex() {
@@ -27,10 +29,10 @@ public record ConvoyKey(
     }
 
     ConvoyKey withTier(int newTier) {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, newTier, cachedColumns);
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, user, newTier, cachedColumns);
     }
 
     ConvoyKey withCachedColumns(boolean cached) {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, tier, cached);
+        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, user, tier, cached);
     }
 }

@@ -31,7 +31,7 @@ final class ReadAhead {
     /**
      * Returns whether the visit's next segment fits. The last eighth of the buffers is for small segments, so that a narrow
      * scan need not wait for a wide one. Expensive slices hold buffers for long, and get a quarter. Each set of scan
-     * threads may always have one segment.
+     * threads, and each user of expensive scans, may always have one segment.
      */
     boolean hasBuffers(Visit visit) {
         long segmentBytes = visit.segmentBytes[visit.startedSegmentCount];
@@ -39,8 +39,17 @@ final class ReadAhead {
         boolean fits =
                 bufferBytes + segmentBytes <= limits.bufferBytes() - (segmentBytes > reservedBytes ? reservedBytes : 0);
         return visit.getKey().expensive()
-                ? expensiveBufferBytes == 0 || fits && expensiveBufferBytes + segmentBytes <= 2 * reservedBytes
+                ? !holdsExpensiveSegment(visit.getKey().user())
+                        || fits && expensiveBufferBytes + segmentBytes <= 2 * reservedBytes
                 : bufferBytes == expensiveBufferBytes || fits;
+    }
+
+    private boolean holdsExpensiveSegment(String user) {
+        return expensiveBufferBytes > 0
+                && visits.stream()
+                        .anyMatch(visit -> visit.getKey().expensive()
+                                && visit.getKey().user().equals(user)
+                                && visit.startedSegmentCount > visit.releasedSegmentCount);
     }
 
     /**

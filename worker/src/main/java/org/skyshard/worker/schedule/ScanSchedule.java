@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,7 @@ public final class ScanSchedule {
 
     /** Returns whether {@link #pollScanStep} would return a step. */
     public boolean hasScanStep(boolean expensive) {
-        return !expensive && !cleanupSteps.isEmpty() || selectConvoy(expensive) != null;
+        return !expensive && !cleanupSteps.isEmpty() || selectConvoy(key -> key.expensive() == expensive) != null;
     }
 
     /** Returns the next step for an idle scan thread of the given set. */
@@ -136,7 +137,12 @@ public final class ScanSchedule {
         if (!expensive && !cleanupSteps.isEmpty()) {
             return cleanupSteps.remove();
         }
-        Convoy convoy = selectConvoy(expensive);
+        return pollConvoyStep(key -> key.expensive() == expensive);
+    }
+
+    /** Returns the next step of a convoy whose key passes {@code filter}, which must accept keys of only one set of threads. */
+    public @Nullable Step pollConvoyStep(Predicate<ConvoyKey> filter) {
+        Convoy convoy = selectConvoy(filter);
         if (convoy == null) {
             return null;
         }
@@ -266,10 +272,10 @@ public final class ScanSchedule {
         return candidates;
     }
 
-    private @Nullable Convoy selectConvoy(boolean expensive) {
+    private @Nullable Convoy selectConvoy(Predicate<ConvoyKey> filter) {
         Convoy selected = null;
         for (Convoy convoy : convoys.getAll()) {
-            if (convoy.key.expensive() == expensive
+            if (filter.test(convoy.key)
                     && (selected == null || convoy.virtualNanos < selected.virtualNanos)
                     && (!convoy.readySegments.isEmpty() || convoy.isCached() && canPrepareSegment(convoy))) {
                 selected = convoy;

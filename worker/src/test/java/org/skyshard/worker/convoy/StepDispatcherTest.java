@@ -1,0 +1,70 @@
+package org.skyshard.worker.convoy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.worker.schedule.ConvoyKey;
+import org.skyshard.worker.schedule.ConvoyPolicy;
+import org.skyshard.worker.schedule.ScanRequest;
+import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.ScheduleLimits;
+import org.skyshard.worker.schedule.Step;
+
+class StepDispatcherTest {
+    private static final ScheduleLimits LIMITS = new ScheduleLimits(2, 1, 1 << 20);
+    private static final long SEGMENT_BYTES = LIMITS.bufferBytes() / 4;
+    private static final int SLICE_COUNT = 8;
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final SchedulerLock lock = new SchedulerLock();
+    private final ScanSchedule schedule = new ScanSchedule(LIMITS, ConvoyPolicy.DEFAULT, lock::getAcquisitionNanos);
+    private final Multiset<String> startedSlices = ConcurrentHashMultiset.create();
+    private final CountDownLatch endOfLongSlices = new CountDownLatch(1);
+
+    @Test
+    void runsAnotherUsersExpensiveScanWhileOneUserHoldsAllThreadsAndBuffers() {
+        try (StepDispatcher dispatcher =
+                new StepDispatcher(schedule, lock, new ConvoySettings(LIMITS, true, false), this::createWork)) {
+            dispatcher.startThreads();
+            dispatcher.runLocked(() -> addScan("alice"));
+            await().atMost(TIMEOUT).until(() -> startedSlices.count("alice") == LIMITS.threadCount());
+            dispatcher.runLocked(() -> addScan("bob"));
+            await().atMost(TIMEOUT).until(() -> startedSlices.count("bob") == SLICE_COUNT);
+            assertThat(startedSlices.count("alice")).isEqualTo(LIMITS.threadCount());
+            endOfLongSlices.countDown();
+            await().atMost(TIMEOUT).until(() -> startedSlices.count("alice") == SLICE_COUNT);
+        }
+    }
+
+    private void addScan(String user) {
+        ConvoyKey key = new ConvoyKey("", "object", false, false, true, user, 0, false);
+        schedule.getConvoys()
+                .addChunks(new ScanRequest(key, List.of(), 1, false, System.nanoTime()), RoaringBitmap.bitmapOf(0));
+    }
+
+    private StepDispatcher.Work createWork(Step step) {
+        return _ -> switch (step) {
+            case Step.Open open -> () -> schedule.finishOpen(open.visit(), new long[] {SEGMENT_BYTES});
+            case Step.Plan plan -> () -> schedule.finishPlan(plan.segment(), SEGMENT_BYTES, 0, 0, SLICE_COUNT);
+            case Step.Read read -> () -> schedule.finishRead(read.segment(), 0);
+            case Step.Execute execute -> {
+                String user = step.getVisit().getKey().user();
+                startedSlices.add(user);
+                if (user.equals("alice")) {
+                    Uninterruptibles.awaitUninterruptibly(endOfLongSlices);
+                }
+                yield () -> schedule.finishExecute(execute.segment(), 1);
+            }
+            case Step.Release release -> () -> schedule.finishRelease(release.segment());
+            case Step.Close close -> () -> schedule.finishClose(close.visit());
+        };
+    }
+}
