@@ -73,3 +73,10 @@ SELECT d.detection_id, (SELECT COUNT(*) FROM detection e WHERE e.object_id = d.o
 SELECT object_id, (flags, tract) NOT IN (SELECT flags, tract FROM object WHERE ra < 40 AND flux > 150) FROM object
 =SELECT object_id, (SELECT CASE WHEN BOOL_OR(b.tract = a.tract) THEN FALSE WHEN COUNT(*) = COUNT(b.tract + a.tract) THEN TRUE END FROM object b WHERE b.ra < 40 AND b.flux > 150 AND b.flags = a.flags) FROM object a
 SELECT object_id FROM object o WHERE NOT EXISTS (SELECT 1 FROM detection a, detection b WHERE a.object_id = o.object_id AND o.object_id = b.object_id AND a.band = b.band AND a.mjd < b.mjd)
+SELECT visit_id, (WITH s AS (SELECT mjd FROM detection d WHERE d.visit_id = v.visit_id ORDER BY mjd LIMIT 5) SELECT COUNT(*) FROM s WHERE mjd > (SELECT AVG(mjd) FROM s)) FROM visit v
+SELECT visit_id, (SELECT MAX((WITH s AS (SELECT mjd FROM detection d WHERE d.visit_id = v.visit_id AND d.band = w.band ORDER BY mjd LIMIT 3) SELECT SUM(a.mjd - b.mjd) FROM s a, s b WHERE a.mjd > b.mjd)) FROM visit w WHERE w.visit_id < 4) FROM visit v
+SELECT object_id FROM object o WHERE flags NOT IN (SELECT visit_id FROM detection d WHERE d.object_id = o.object_id ORDER BY mjd LIMIT 2)
+SELECT object_id, flags IN (SELECT visit_id FROM detection d WHERE d.object_id = o.object_id ORDER BY mjd LIMIT 2), flags > ALL (SELECT visit_id FROM detection d WHERE d.object_id = o.object_id ORDER BY mjd LIMIT 2) FROM object o
+SELECT v.visit_id, o.object_id FROM visit v FULL JOIN object o ON o.tract = v.visit_id AND o.object_id IN (SELECT object_id FROM object ORDER BY ra LIMIT 50)
+=SELECT v.visit_id, o.object_id FROM visit v FULL JOIN (SELECT *, CASE WHEN object_id IN (SELECT object_id FROM object ORDER BY ra LIMIT 50) THEN tract END AS k FROM object) o ON o.k = v.visit_id
+WITH r AS (SELECT detection_id, RANK() OVER (PARTITION BY visit_id ORDER BY flux) AS a, RANK() OVER (PARTITION BY object_id ORDER BY band) AS b, COUNT(*) OVER (PARTITION BY object_id ORDER BY band) AS c, FIRST_VALUE(band) OVER (PARTITION BY object_id ORDER BY band) AS d FROM detection) SELECT * FROM r x JOIN r y USING (detection_id)

@@ -90,6 +90,7 @@ class PlanShapeTest implements PlanningContext {
             C S | Aggregate PARTIAL | SELECT FLOOR(LOG10(flux)), COUNT(DISTINCT flags) FROM object GROUP BY 1
             C | (streaming) | SELECT object_id, MEDIAN(flux), COUNT(DISTINCT band) FROM detection GROUP BY object_id
             C | (streaming) | SELECT flux - LAG(flux) OVER (PARTITION BY object_id ORDER BY mjd) FROM detection
+            C | ParentKeyJoin INNER | WITH r AS (SELECT object_id, LAG(flux) OVER (PARTITION BY object_id ORDER BY mjd) AS f, ROW_NUMBER() OVER (PARTITION BY object_id ORDER BY band) AS n FROM detection) SELECT a.f - b.f FROM r a JOIN r b ON a.object_id = b.object_id AND a.n = b.n + 1
             C | ParentKeyJoin | SELECT o.object_id, AVG(v.airmass) FROM visit v, object o, detection d WHERE d.object_id = o.object_id AND v.visit_id = d.visit_id GROUP BY 1
             C | by object_id (streaming) | SELECT o.ra, o.class, COUNT(*) FROM object o JOIN detection d USING (object_id) GROUP BY 1, 2, d.object_id
             C S S | DENSE_RANK | SELECT v.band, FLOOR(v.airmass * 5), AVG(d.flux) FROM detection d JOIN visit v ON v.visit_id = d.visit_id GROUP BY 1, 2

@@ -15,7 +15,7 @@ import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.SortKey;
 
-/** Sorts any number of rows in bounded memory, for one thread. Ties come in any order. */
+/** Sorts any number of rows in bounded memory, for one thread. Ties keep the order of the input. */
 public final class ExternalSorter implements AutoCloseable {
     private static final long MAXIMUM_RUN_BYTES = 256 << 20;
     private static final int MAXIMUM_MERGE_WIDTH = 128;
@@ -81,12 +81,17 @@ public final class ExternalSorter implements AutoCloseable {
         while (width > 4 && !memory.tryResize(width * MERGE_BYTES_PER_RUN)) {
             width /= 2;
         }
-        while (runs.size() > width) {
-            List<SpillFile> inputs = List.copyOf(runs.subList(0, Math.min(width, runs.size() - width + 1)));
+        // A merged run replaces its inputs at their index, which keeps the runs in input order.
+        for (int start = 0; runs.size() > width; start++) {
+            int count = Math.min(width, runs.size() - width + 1);
+            start = start + count > runs.size() ? 0 : start;
+            List<SpillFile> inputs = List.copyOf(runs.subList(start, start + count));
             writeRun(new RunMerger(types, keys, inputs));
             inputs.forEach(SpillFile::close);
             runs.removeAll(inputs);
+            runs.add(start, runs.removeLast());
         }
+
         output = new RunMerger(types, keys, runs);
         return output;
     }

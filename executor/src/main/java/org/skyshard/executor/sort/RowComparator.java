@@ -44,11 +44,16 @@ public final class RowComparator {
 
     /** Returns the first index in {@code [start, sorted.rowCount()]} whose row sorts after the probe row. */
     public int findUpperBound(Batch sorted, int start, Batch probe, int probeRow) {
+        return findBound(sorted, start, probe, probeRow, true);
+    }
+
+    /** As {@link #findUpperBound}, but without {@code includesTies} it stops at the first row that ties with the probe row. */
+    int findBound(Batch sorted, int start, Batch probe, int probeRow, boolean includesTies) {
         int low = start;
         int high = sorted.rowCount();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (compare(sorted, middle, probe, probeRow) <= 0) {
+            if (compare(sorted, middle, probe, probeRow) < (includesTies ? 1 : 0)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -13,7 +13,7 @@ import org.skyshard.plan.SortKey;
 /**
  * Merges sorted runs a block at a time. The least of the last rows of the runs' current batches is a bound: no unread
  * row precedes it. Each step takes every run's rows up to that bound and radix-sorts them, so that rows are copied in
- * bulk and never compared one by one.
+ * bulk and never compared one by one. Ties keep the order of the runs.
  */
 final class RunMerger implements BatchSource {
     private final List<SortKey> keys;
@@ -37,7 +37,7 @@ final class RunMerger implements BatchSource {
             return batch;
         }
         while (!unopenedRuns.isEmpty()) {
-            cursors.add(new Cursor(unopenedRuns.removeLast().openReader()));
+            cursors.add(new Cursor(unopenedRuns.removeFirst().openReader()));
         }
         block.clear();
         while (!cursors.isEmpty() && block.getRowCount() < Batch.TARGET_ROW_COUNT / 4) {
@@ -58,14 +58,19 @@ final class RunMerger implements BatchSource {
         if (cursors.isEmpty()) {
             return;
         }
-        Batch bound = cursors.getFirst().batch;
+        Cursor least = cursors.getFirst();
         for (Cursor cursor : cursors) {
-            if (comparator.compare(cursor.batch, cursor.batch.rowCount() - 1, bound, bound.rowCount() - 1) < 0) {
-                bound = cursor.batch;
+            if (comparator.compare(cursor.batch, cursor.batch.rowCount() - 1, least.batch, least.batch.rowCount() - 1)
+                    < 0) {
+                least = cursor;
             }
         }
+        Batch bound = least.batch;
+        // The next batch of the bounding run may have further ties of the bound, which precede those of later runs.
+        boolean includesTies = true;
         for (Cursor cursor : cursors) {
-            int end = comparator.findUpperBound(cursor.batch, cursor.position, bound, bound.rowCount() - 1);
+            int end = comparator.findBound(cursor.batch, cursor.position, bound, bound.rowCount() - 1, includesTies);
+            includesTies &= cursor != least;
             block.appendRange(cursor.batch, cursor.position, end - cursor.position);
             cursor.position = end;
         }

@@ -63,6 +63,33 @@ class SortOperatorTest {
     }
 
     @Test
+    void keepsInputOrderOfTiesWhenSpilling() {
+        Random random = new Random(1);
+        List<DataType> types = List.of(DataType.INTEGER, DataType.INTEGER);
+        List<List<Object>> rows = IntStream.range(0, 200_000)
+                .mapToObj(row -> List.<Object>of(random.nextInt(3), row))
+                .toList();
+        SpillTestContext context = new SpillTestContext(directory, 1_000_000);
+        TestRows.Collector collector = new TestRows.Collector(types);
+        Sort sort = Sort.newBuilder().addKeys(SortKey.getDefaultInstance()).build();
+        try (Operator operator =
+                SortOperator.create(TestRows.createNode(types).setSort(sort).build(), context, collector)) {
+            TestRows.pushRows(random, types, rows, operator);
+            operator.finishUnit();
+        }
+        List<List<Object>> actual = collector.takeRows();
+        List<List<Object>> expected = rows.stream()
+                .sorted(TestRows.createComparator(sort.getKeysList()))
+                .toList();
+        assertThat(context.spillFiles).hasSizeGreaterThan(8);
+        assertThat(actual).hasSameSizeAs(expected);
+        assertThat(IntStream.range(0, expected.size())
+                        .filter(row -> !actual.get(row).equals(expected.get(row)))
+                        .count())
+                .isZero();
+    }
+
+    @Test
     void sortsStringsThatDifferAfterLongPrefixesOrInTrailingZeros() {
         Random random = new Random(1);
         List<List<Object>> rows = Stream.<List<Object>>generate(() -> List.of("x".repeat(random.nextInt(80))

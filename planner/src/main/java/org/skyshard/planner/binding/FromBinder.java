@@ -236,6 +236,13 @@ final class FromBinder {
         if (Scalars.contains(condition, part -> scope.deferredValues.get(part) instanceof DeferredValue.RandomNumber)) {
             return createRandomJoin(type, KeyedRelation.addKeys(left), KeyedRelation.addKeys(right), condition, scope);
         }
+        if (type == JoinType.FULL && hasUnrepeatableSubquery(scope)) {
+            return createFullJoinOnPairs(
+                    KeyedRelation.addKeys(Determinism.makeRepeatable(left)),
+                    KeyedRelation.addKeys(Determinism.makeRepeatable(right)),
+                    condition,
+                    scope);
+        }
         if (type == JoinType.FULL) {
             return createFullJoinAsUnion(
                     Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
@@ -272,5 +279,30 @@ final class FromBinder {
         return new Relation.Union(
                 List.of(createJoin(JoinType.LEFT, left, right, condition, scope), unmatched),
                 Relations.concatenate(left.getColumns(), right.getColumns()));
+    }
+
+    /** Returns true if a subquery of the join condition could give different rows to two joins. */
+    private static boolean hasUnrepeatableSubquery(Scope scope) {
+        return scope.deferredValues.values().stream()
+                .anyMatch(value -> value instanceof DeferredValue.Subquery subquery
+                        && (!Determinism.isRepeatable(subquery.relation())
+                                || Determinism.sharesCorrelatedRows(
+                                        subquery.relation(), Relations.getFreeColumns(subquery.relation()))));
+    }
+
+    /** Evaluates {@code condition} once, to the keys of the matching pairs, and joins both inputs with those. */
+    private static Relation createFullJoinOnPairs(
+            KeyedRelation left, KeyedRelation right, Scalar condition, Scope scope) {
+        Map<Column, Column> leftCopies = Relations.createCopies(left.keys());
+        Map<Column, Column> rightCopies = Relations.createCopies(right.keys());
+        Relation matches = Relations.select(
+                createJoin(JoinType.INNER, left.relation(), right.relation(), condition, scope),
+                Relations.concatenate(left.keys(), right.keys()));
+        Relation pairs = Relations.rename(Relations.rename(matches, leftCopies), rightCopies);
+        return Relations.join(
+                JoinType.FULL,
+                Relations.join(JoinType.LEFT, left.relation(), pairs, Relations.matchCopies(leftCopies)),
+                right.relation(),
+                Relations.matchCopies(rightCopies));
     }
 }

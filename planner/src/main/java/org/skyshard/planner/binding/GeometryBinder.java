@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -16,8 +15,6 @@ import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +22,8 @@ import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
-import org.skyshard.planner.logical.Determinism;
-import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
-import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -140,46 +134,12 @@ final class GeometryBinder {
             return findConditionalGeometry(conditional);
         }
         if (node.isA(SqlKind.QUERY)) {
-            return findSubqueryGeometry(node);
+            return new OperatorBinder(expressions).bindScalarSubquery(node).geometry();
         }
         String name = ExpressionBinder.getFunctionName(node);
         return CONSTRUCTORS.contains(name)
                 ? ExpressionBinder.reportAt(node, () -> construct(name, ((SqlCall) node).getOperandList()))
                 : null;
-    }
-
-    /** Each component is a scalar subquery of its own. Equal stages run once. */
-    private @Nullable Geometry findSubqueryGeometry(SqlNode node) {
-        if (!containsConstructor(node)) {
-            return null;
-        }
-        BoundQuery query = expressions.getQueries().bindQuery(node, expressions.getScope());
-        Geometry geometry =
-                query.fields().size() == 1 ? query.fields().getFirst().geometry() : null;
-        Relation relation = Determinism.makeRepeatable(query.relation());
-        return geometry == null
-                ? null
-                : geometry.mapComponents(component -> {
-                    Column output = new Column(ValueType.DOUBLE);
-                    Column placeholder = new Column(ValueType.DOUBLE);
-                    expressions
-                            .getScope()
-                            .deferredValues
-                            .put(
-                                    placeholder,
-                                    new DeferredValue.ScalarSubquery(
-                                            Relations.project(relation, Map.of(output, component)), output));
-                    return placeholder;
-                });
-    }
-
-    /** Avoids binding every scalar subquery twice, which would take time exponential in their nesting. */
-    private static boolean containsConstructor(SqlNode node) {
-        SqlNode query = node instanceof SqlOrderBy ordered ? ordered.query : node;
-        SqlNode item =
-                query instanceof SqlSelect select ? select.getSelectList().getFirst() : query;
-        return CONSTRUCTORS.contains(
-                ExpressionBinder.getFunctionName(item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item));
     }
 
     /** Returns null unless every result is NULL or a geometry, all with the same shape and size. */

@@ -3,10 +3,13 @@ package org.skyshard.planner.binding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -48,12 +51,8 @@ final class OperatorBinder {
 
     Scalar bindOperator(SqlCall call) {
         if (call.isA(SqlKind.QUERY)) {
-            BoundQuery query = bindSubquery(call, 1);
-            Column output = query.fields().getFirst().column();
-            return output.type() == Types.NULL
-                    ? Constant.createNull(Types.NULL)
-                    : expressions.defer(
-                            call, output.type(), new DeferredValue.ScalarSubquery(query.relation(), output));
+            Column value = bindScalarSubquery(call).column();
+            return value.type() == Types.NULL ? Constant.createNull(Types.NULL) : value;
         }
         return switch (call.getKind()) {
             case AND -> bindConnective(Function.AND, call);
@@ -102,6 +101,30 @@ final class OperatorBinder {
             case ROW -> throw new InvalidCallException("a row of values is valid only in a comparison or IN");
             default -> bindByName(call);
         };
+    }
+
+    /** Returns the subquery's column, with placeholders for its value and for the components of a geometry. A node is bound only once. */
+    Field bindScalarSubquery(SqlNode node) {
+        Scope scope = expressions.getScope();
+        Field bound = scope.scalarSubqueries.get(node);
+        if (bound != null) {
+            return bound;
+        }
+        BoundQuery query = bindSubquery(node, 1);
+        Map<Column, Scalar> outputs = new LinkedHashMap<>();
+        UnaryOperator<Scalar> defer = output -> {
+            Column placeholder = new Column(output.type());
+            outputs.put(placeholder, output);
+            return placeholder;
+        };
+        Field field = query.fields().getFirst();
+        Geometry geometry = field.geometry();
+        bound = field.withColumn(
+                (Column) defer.apply(field.column()), geometry == null ? null : geometry.mapComponents(defer));
+        DeferredValue value = new DeferredValue.ScalarSubquery(query.relation(), outputs);
+        outputs.keySet().forEach(placeholder -> scope.deferredValues.put(placeholder, value));
+        scope.scalarSubqueries.put(node, bound);
+        return bound;
     }
 
     private Scalar bindByName(SqlCall call) {

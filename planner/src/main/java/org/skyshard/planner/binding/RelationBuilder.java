@@ -121,19 +121,19 @@ final class RelationBuilder {
         for (Column column : Scalars.getColumns(value)) {
             DeferredValue deferred = scope.deferredValues.get(column);
             if (deferred != null && !resolvedValues.containsKey(column)) {
-                resolvedValues.put(column, compute(deferred));
+                resolvedValues.putAll(compute(column, deferred));
             }
         }
         return Scalars.substitute(value, resolvedValues);
     }
 
-    private Scalar compute(DeferredValue value) {
+    private Map<Column, Scalar> compute(Column placeholder, DeferredValue value) {
         SubqueryJoins joins = new SubqueryJoins(this);
         return switch (value) {
-            case DeferredValue.ScalarSubquery(var subquery, var output) -> joins.computeScalar(subquery, output);
-            case DeferredValue.Exists(var subquery) -> joins.computeExists(subquery);
-            case DeferredValue.Any any -> joins.computeAny(resolveOperands(any));
-            case DeferredValue.RandomNumber(long seed) -> RowHash.create(seed, getRowKeys());
+            case DeferredValue.ScalarSubquery subquery -> joins.computeScalars(subquery);
+            case DeferredValue.Exists(var subquery) -> Map.of(placeholder, joins.computeExists(subquery));
+            case DeferredValue.Any any -> Map.of(placeholder, joins.computeAny(resolveOperands(any)));
+            case DeferredValue.RandomNumber(long seed) -> Map.of(placeholder, RowHash.create(seed, getRowKeys()));
         };
     }
 

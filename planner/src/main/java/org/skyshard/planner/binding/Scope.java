@@ -39,6 +39,8 @@ final class Scope {
     /** Keeps the placeholder of a node that is bound repeatedly through an alias or ordinal. */
     final IdentityHashMap<SqlNode, Column> deferredNodes = new IdentityHashMap<>();
 
+    final IdentityHashMap<SqlNode, Field> scalarSubqueries = new IdentityHashMap<>();
+
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
     /** A reference to each column outside aggregates, for the error about an ungrouped column. */

@@ -5,6 +5,7 @@ import static org.skyshard.planner.scalar.Scalars.createPredicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,10 @@ final class SubqueryJoins {
             return;
         }
         Relation subquery = Determinism.makeRepeatable(in.relation());
+        if (needsSingleJoin(subquery)) {
+            filterExists(in.relation(), Scalars.disjoin(match, createPredicate(Function.IS_NULL, match)), true);
+            return;
+        }
         filterExists(subquery, match, true);
         Scalar unknown = in.operands().size() == 1
                 ? testUnknown(in, joinAggregates(subquery, createNullCounts(in)))
@@ -75,21 +80,31 @@ final class SubqueryJoins {
         builder.setRelation(Relations.filter(builder.getRelation(), Scalars.negate(unknown)));
     }
 
-    Scalar computeScalar(Relation subquery, Column output) {
-        Value value = new Value(subquery, output).inlineProjections();
-        if (value.relation() instanceof Relation.Aggregate(var input, var keys, var calls) && keys.isEmpty()) {
+    /** Returns the value of each placeholder, all from one evaluation of the subquery. */
+    Map<Column, Scalar> computeScalars(DeferredValue.ScalarSubquery subquery) {
+        Relation rows = new Value(subquery.relation(), Constant.TRUE)
+                .inlineProjections()
+                .relation();
+        Map<Column, Scalar> values = Relations.mapValues(
+                subquery.outputs(),
+                output -> new Value(subquery.relation(), output)
+                        .inlineProjections()
+                        .scalar());
+        if (rows instanceof Relation.Aggregate(var input, var keys, var calls) && keys.isEmpty()) {
             List<Scalar> results = joinAggregates(input, List.copyOf(calls.values()));
             Map<Column, Scalar> replacements = new HashMap<>();
             calls.keySet().forEach(column -> replacements.put(column, results.get(replacements.size())));
-            return Scalars.substitute(value.scalar(), replacements);
+            return Relations.mapValues(values, value -> Scalars.substitute(value, replacements));
         }
-        List<Scalar> results = joinAggregates(
-                limitIfUncorrelated(value.relation(), 2),
-                List.of(Aggregation.COUNT_ROWS, Aggregation.of(AggregateFunction.MIN, output.type(), value.scalar())));
-        return Scalars.createFailure(
-                createPredicate(Function.GREATER, results.get(0), Constant.of(1L)),
-                "a scalar subquery returned more than one row",
-                results.get(1));
+        List<Aggregation> aggregations = new ArrayList<>(List.of(Aggregation.COUNT_ROWS));
+        values.values().forEach(value -> aggregations.add(Aggregation.of(AggregateFunction.MIN, value.type(), value)));
+        Iterator<Scalar> results =
+                joinAggregates(limitIfUncorrelated(rows, 2), aggregations).iterator();
+        Scalar hasSeveralRows = createPredicate(Function.GREATER, results.next(), Constant.of(1L));
+        return Relations.mapValues(
+                values,
+                _ -> Scalars.createFailure(
+                        hasSeveralRows, "a scalar subquery returned more than one row", results.next()));
     }
 
     Scalar computeExists(Relation subquery) {
@@ -105,7 +120,18 @@ final class SubqueryJoins {
         Scalar match = Coercions.compareRows(any.comparison(), any.operands(), any.outputs());
         Scalar found;
         Scalar unknown;
-        if (any.operands().size() > 1) {
+        if (needsSingleJoin(subquery)) {
+            List<Scalar> results = joinAggregates(
+                    any.relation(),
+                    List.of(
+                            Aggregation.of(AggregateFunction.BOOL_OR, ValueType.BOOLEAN, match),
+                            Aggregation.of(
+                                    AggregateFunction.BOOL_OR,
+                                    ValueType.BOOLEAN,
+                                    createPredicate(Function.IS_NULL, match))));
+            found = results.get(0);
+            unknown = results.get(1);
+        } else if (any.operands().size() > 1) {
             found = computeExists(Relations.filter(subquery, match));
             unknown = computeUnknownRow(any, subquery, match);
         } else if (any.comparison() == Function.EQUAL) {
@@ -127,6 +153,11 @@ final class SubqueryJoins {
             unknown = testUnknown(any, results);
         }
         return Scalars.createCase(found, Constant.TRUE, unknown, Constant.UNKNOWN, Constant.FALSE);
+    }
+
+    /** Returns true if two joins with the subquery could see different rows of it for one outer row. */
+    private boolean needsSingleJoin(Relation subquery) {
+        return Determinism.sharesCorrelatedRows(subquery, builder.getRelation().getColumns());
     }
 
     private static List<Aggregation> createNullCounts(DeferredValue.Any any) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.JoinType;
@@ -38,6 +39,25 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
         };
     }
 
+    /** Returns true if the relation has at most one row for each row of one scan, and {@code value} is that scan's key. */
+    static boolean isScanKey(Relation relation, Scalar value) {
+        return value instanceof Column column
+                && switch (relation) {
+                    case Relation.Scan scan -> Objects.equals(scan.indexes().get(column), getKeyIndex(scan.table()));
+                    case Relation.Project(var input, var assignments) ->
+                        isScanKey(input, assignments.getOrDefault(column, column));
+                    case Relation.Filter _, Relation.Window _ ->
+                        isScanKey(relation.getInputs().getFirst(), column);
+                    default -> false;
+                };
+    }
+
+    private static int getKeyIndex(TableSchema table) {
+        return table.kind() == TableKind.PARTITIONED && table.idColumn() != TableSchema.NO_COLUMN
+                ? table.idColumn()
+                : Relation.Scan.ROW_ID;
+    }
+
     private KeyedRelation addMarker() {
         Column marker = new Column(ValueType.BOOLEAN);
         return new KeyedRelation(
@@ -46,10 +66,7 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
     }
 
     private static KeyedRelation addScanKey(Relation.Scan scan) {
-        TableSchema table = scan.table();
-        int keyIndex = table.kind() == TableKind.PARTITIONED && table.idColumn() != TableSchema.NO_COLUMN
-                ? table.idColumn()
-                : Relation.Scan.ROW_ID;
+        int keyIndex = getKeyIndex(scan.table());
         for (Map.Entry<Column, Integer> entry : scan.indexes().entrySet()) {
             if (entry.getValue() == keyIndex) {
                 return new KeyedRelation(scan, List.of(entry.getKey()));

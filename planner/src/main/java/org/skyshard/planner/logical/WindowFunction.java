@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.WindowCall;
+import org.skyshard.plan.WindowCalls;
 import org.skyshard.planner.scalar.Scalar;
 
 /**
@@ -52,5 +53,25 @@ public record WindowFunction(
             case AGGREGATE -> template.getFrameUnit() == WindowCall.FrameUnit.ROWS;
             default -> true;
         };
+    }
+
+    /** Returns true if the result depends on the order of the rows but not on which are peers, so that keys can be appended to ORDER BY. */
+    public boolean ignoresPeerGroups() {
+        return switch (template.getKind()) {
+            case ROW_NUMBER, NTILE, LAG, LEAD -> true;
+            case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+            case AGGREGATE -> hasRowFrame();
+            case FIRST_VALUE ->
+                hasRowFrame()
+                        || WindowCalls.coversPartition(template, true)
+                        || (hasRunningFrame() && !template.getIgnoreNulls());
+            default -> hasRowFrame() || WindowCalls.coversPartition(template, true);
+        };
+    }
+
+    private boolean hasRowFrame() {
+        return template.getFrameUnit() == WindowCall.FrameUnit.ROWS
+                && (template.getExclusion() == WindowCall.Exclusion.EXCLUDE_NO_OTHERS
+                        || template.getExclusion() == WindowCall.Exclusion.EXCLUDE_CURRENT_ROW);
     }
 }

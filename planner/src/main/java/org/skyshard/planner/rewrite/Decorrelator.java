@@ -26,12 +26,13 @@ public final class Decorrelator {
     private Decorrelator() {}
 
     /** Returns the INNER, LEFT, SEMI or ANTI join. It may output additional columns. */
-    public static Relation joinLateral(JoinType type, Relation left, Relation right, Scalar condition) {
-        Set<Column> outerColumns = Relations.getFreeColumns(right);
+    public static Relation joinLateral(JoinType type, Relation left, Relation subquery, Scalar condition) {
+        Set<Column> outerColumns = Relations.getFreeColumns(subquery);
         outerColumns.retainAll(left.getColumns());
         if (outerColumns.isEmpty()) {
-            return Relations.join(type, left, right, condition);
+            return Relations.join(type, left, subquery, condition);
         }
+        Relation right = Determinism.inlineCorrelated(subquery, outerColumns);
         CorrelatedRandom random = new CorrelatedRandom(Set.copyOf(outerColumns));
         if (!random.containsCall(right)) {
             return joinCorrelated(type, left, right, condition, outerColumns);

@@ -1,5 +1,6 @@
 package org.skyshard.planner.rewrite;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.plan.Function;
@@ -19,6 +20,7 @@ final class DomainPushdown {
     private final Relation domain;
     private final Map<Column, Column> parameters;
     private final List<Column> domainColumns;
+    private final Map<Relation.SharedKey, Relation> sharedRelations = new HashMap<>();
 
     /** {@code parameters} maps each outer column to the domain's column. */
     DomainPushdown(Relation domain, Map<Column, Column> parameters) {
@@ -51,8 +53,21 @@ final class DomainPushdown {
                 new Relation.Union(
                         inputs.stream().map(this::push).toList(), Relations.concatenate(columns, domainColumns));
             case Relation.Join join -> pushJoin(join);
-            case Relation.Leaf _, Relation.Shared _ -> throw new IllegalStateException("a leaf cannot be correlated");
+            case Relation.Shared shared -> pushShared(shared);
+            case Relation.Leaf _ -> throw new IllegalStateException("a leaf cannot be correlated");
         };
+    }
+
+    /** All references read one evaluation for the whole domain. */
+    private Relation pushShared(Relation.Shared shared) {
+        Relation pushed = sharedRelations.get(shared.key());
+        if (pushed == null) {
+            Relation rows =
+                    Relations.select(push(shared.input()), Relations.concatenate(shared.getColumns(), domainColumns));
+            pushed = new Relation.Shared(rows, new Relation.SharedKey());
+            sharedRelations.put(shared.key(), pushed);
+        }
+        return pushed;
     }
 
     private Relation pushAggregate(Relation.Aggregate aggregate) {
