@@ -131,3 +131,11 @@ SELECT visit_id << 3, 1000000 >> visit_id, SHIFT_LEFT(1, visit_id) FROM detectio
 =SELECT visit_id << 3, 1000000 >> visit_id, 1::BIGINT << visit_id FROM detection WHERE (visit_id >> 1) & 1 = 1
 SELECT scisql_nanojanskyToAbMag(1000), scisql_nanojanskyToAbMag(-1), scisql_nanojanskyToAbMagSigma(1000, 100), scisql_nanojanskyToAbMagSigma(0, 1), scisql_abMagToNanojansky(23.9)
 =SELECT 23.9::DOUBLE, NULL, 0.1085736204758::DOUBLE, NULL, 1000::DOUBLE
+SELECT IN_UNIT(MAX(ra), 'arcsec') AS ra FROM object GROUP BY flags HAVING IN_UNIT(ra, 'deg') < 361
+=SELECT MAX(ra) * 3600 FROM object GROUP BY flags
+SELECT 'http://a' AS "b//c", 6 / 2, anti.flags AS isnull /* see http://d */ FROM object AS anti JOIN visit semi ON visit_id = flags -- e // f
+=SELECT 'http://a', 3, flags FROM object
+SELECT d = n * INTERVAL '1' HOUR, d = INTERVAL '1' MINUTE * 60 * n, d = INTERVAL (n - 1) HOUR + INTERVAL '1' HOUR, INTERVAL (n) HOUR / n = INTERVAL '1' HOUR, (INTERVAL (n) HOUR) / INTERVAL '1' HOUR = n FROM (SELECT visit_id + 1 AS n, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id + 1) HOUR - TIMESTAMP '2024-01-01 00:00:00' AS d FROM visit) t
+=SELECT TRUE, TRUE, TRUE, TRUE, TRUE FROM visit
+SELECT object_id FROM object WHERE flags = '2.0' OR flags = ' 3 '
+=SELECT object_id FROM object WHERE flags IN (2, 3)

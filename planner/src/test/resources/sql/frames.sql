@@ -56,3 +56,21 @@ SELECT ROUND(COORD1(p), 6), ROUND(COORD2(p), 6) FROM (SELECT EPOCH_PROP_POS(10, 
 =SELECT 9.995555, 60.001333
 SELECT COORD2(EPOCH_PROP_POS(ra, dec, NULL, NULL, NULL, NULL, 2016, 2000)), COORD1(EPOCH_PROP_POS(ra, dec, 1, 1, NULL, 2000)) FROM object
 =SELECT dec, NULL FROM object
+SELECT object_id FROM (SELECT object_id, GALACTIC_LONGITUDE(ra, dec) AS x, GALACTIC_LATITUDE(ra, dec) AS y FROM object) t WHERE CONTAINS(POINT(x, y), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+WITH t (object_id, x, y) AS (SELECT object_id, ECLIPTIC_LONGITUDE(ra, dec), ECLIPTIC_LATITUDE(ra, dec) FROM object) SELECT object_id FROM t WHERE CONTAINS(POINT(x, y), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM (SELECT object_id, NULL AS x, NULL AS y FROM object WHERE FALSE UNION ALL SELECT object_id, GALACTIC_LONGITUDE(ra, dec) AS x, GALACTIC_LATITUDE(ra, dec) AS y FROM object) t WHERE CONTAINS(POINT(x, y), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra, dec, l, b) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT l AS x, b AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t WHERE DISTANCE(POINT(ra, dec), POINT(x, y)) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT * FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, (SELECT l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)), (SELECT b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b))) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT COORD1(p) AS x, COORD2(p) AS y FROM (SELECT POINT(l, b) AS p FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) s) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object WHERE DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), 176.961291255641, -48.902644338462) <= 0.1 AND DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), ra, dec) < 1e-6
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1

@@ -105,3 +105,7 @@ SELECT o.object_id, t.n FROM object o JOIN (SELECT class, COUNT(*) AS n FROM obj
 SELECT SUM(CASE WHEN visit_id IN (SELECT visit_id / 3 - 2 FROM visit) THEN 1 ELSE 0 END) FROM detection WHERE visit_id IN (SELECT visit_id / 2 FROM visit)
 -- A limit that is reached while a full join has buffered pairs.
 SELECT COUNT(*) FROM (SELECT 1 FROM detection a FULL JOIN detection b ON a.band = b.band AND MOD(a.visit_id + b.visit_id, 3) > 0 WHERE COALESCE(a.mjd, b.mjd) > 0 LIMIT 1000) t
+SELECT x / 2 FROM (VALUES (1), (3)) a (x) JOIN (VALUES (1.0), (3.0)) b (x) USING (x)
+=VALUES (0.5), (1.5)
+SELECT x / 2 FROM (VALUES (1), (5)) a (x) LEFT JOIN (VALUES (1.0), (3.0)) b (x) USING (x)
+=VALUES (0.5), (2.5)

@@ -80,3 +80,16 @@ SELECT object_id, flags IN (SELECT visit_id FROM detection d WHERE d.object_id =
 SELECT v.visit_id, o.object_id FROM visit v FULL JOIN object o ON o.tract = v.visit_id AND o.object_id IN (SELECT object_id FROM object ORDER BY ra LIMIT 50)
 =SELECT v.visit_id, o.object_id FROM visit v FULL JOIN (SELECT *, CASE WHEN object_id IN (SELECT object_id FROM object ORDER BY ra LIMIT 50) THEN tract END AS k FROM object) o ON o.k = v.visit_id
 WITH r AS (SELECT detection_id, RANK() OVER (PARTITION BY visit_id ORDER BY flux) AS a, RANK() OVER (PARTITION BY object_id ORDER BY band) AS b, COUNT(*) OVER (PARTITION BY object_id ORDER BY band) AS c, FIRST_VALUE(band) OVER (PARTITION BY object_id ORDER BY band) AS d FROM detection) SELECT * FROM r x JOIN r y USING (detection_id)
+SELECT EXISTS (SELECT 1 FROM detection d WHERE d.object_id = o.object_id), COUNT(*) FROM object o GROUP BY exists (select 1 FROM detection d WHERE d.object_id = o.object_id)
+=SELECT EXISTS (SELECT 1 FROM detection d WHERE d.object_id = o.object_id), COUNT(*) FROM object o GROUP BY 1
+SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) + 1, flags IN (SELECT visit_id FROM visit WHERE visit_id < 3), COUNT(*) FROM object o GROUP BY (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id), flags IN (SELECT visit_id FROM visit WHERE visit_id < 3)
+=SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) + 1, flags IN (SELECT visit_id FROM visit WHERE visit_id < 3), COUNT(*) FROM object o GROUP BY 1, 2
+SELECT (SELECT MAX(visit_id) FROM visit WHERE visit_id < 5), COUNT(*) FROM object GROUP BY (SELECT MAX(visit_id) FROM visit WHERE visit_id < 6)
+=SELECT 4, COUNT(*) FROM object
+SELECT CASE WHEN label < 'a' THEN CAST(label AS INTEGER) IN (SELECT visit_id * 2 FROM visit) END, CASE WHEN label >= 'a' THEN 0 WHEN label IS NULL THEN 1 ELSE (SELECT airmass FROM visit WHERE visit_id = CAST(label AS INTEGER)) END FROM (SELECT CASE WHEN is_primary THEN CAST(flags AS VARCHAR) ELSE class END AS label FROM object) t
+=SELECT CASE WHEN is_primary THEN flags IN (SELECT visit_id * 2 FROM visit) END, CASE WHEN is_primary THEN (SELECT airmass FROM visit WHERE visit_id = flags) WHEN class IS NULL THEN 1 ELSE 0 END FROM object
+SELECT object_id, a, b, n, m FROM object o, LATERAL (SELECT flux * 2 AS a) s LEFT JOIN LATERAL (SELECT a + ra AS b) t ON TRUE JOIN LATERAL (SELECT COUNT(*) + flags AS n, MAX(mjd) AS m FROM detection d WHERE d.object_id = o.object_id AND d.flux < b) u ON n > 1
+=SELECT * FROM (SELECT object_id, flux::DOUBLE * 2 AS a, a + ra AS b, flags + (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id AND d.flux < o.flux * 2 + o.ra) AS n, (SELECT MAX(mjd) FROM detection d WHERE d.object_id = o.object_id AND d.flux < o.flux * 2 + o.ra) FROM object o) WHERE n > 1
+SELECT object_id, n, x FROM object o CROSS JOIN LATERAL (SELECT COUNT(*) AS n FROM detection d WHERE d.object_id = o.object_id HAVING COUNT(*) < 3) s LEFT JOIN LATERAL (SELECT n + 1 AS x WHERE flags > 3) t ON TRUE
+SELECT object_id FROM object o WHERE EXISTS (SELECT COUNT(*) AS flags FROM detection d WHERE d.object_id = o.object_id HAVING COUNT(*) < flags)
+=SELECT object_id FROM object o WHERE (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) < flags

@@ -40,3 +40,7 @@ SELECT object_id, SUM(COALESCE(flags, 1)) OVER w, MIN(flux) OVER w, SUM(1) OVER 
 SELECT object_id, LAG(flux, 40) OVER w, LEAD(class, 2, 'none') OVER w, SUM(flux) OVER (w ROWS BETWEEN 3 FOLLOWING AND 70 FOLLOWING) FROM object WINDOW w AS (PARTITION BY is_primary ORDER BY tract DESC, object_id)
 SELECT COUNT(DISTINCT previous), COUNT(previous) FROM (SELECT LAG(detection_id) OVER (ORDER BY visit_id) previous FROM detection) t
 SELECT object_id, RANK() OVER w, DENSE_RANK() OVER w, SUM(flux) OVER w, LAG(ra) OVER w FROM object WINDOW w AS (ORDER BY tract, object_id)
+SELECT object_id, ROW_NUMBER() OVER (), LAG(ra) OVER (), NTILE(7) OVER (), FIRST_VALUE(ra) OVER (), LAST_VALUE(ra) OVER (), SUM(flags) OVER (), RANK() OVER (), SUM(flags) OVER (ROWS 2 PRECEDING), LEAD(ra) OVER (PARTITION BY class) FROM (SELECT * FROM object ORDER BY ra DESC) t WHERE flags > 0
+=SELECT object_id, ROW_NUMBER() OVER w, LAG(ra) OVER w, NTILE(7) OVER w, MAX(ra) OVER (), MIN(ra) OVER (), SUM(flags) OVER (), 1, SUM(flags) OVER (ORDER BY ra DESC ROWS 2 PRECEDING), LEAD(ra) OVER (PARTITION BY class ORDER BY ra DESC) FROM object WHERE flags > 0 WINDOW w AS (ORDER BY ra DESC)
+SELECT 1 AS one, class, SUM(1) OVER () FROM object GROUP BY ROLLUP (class, one)
+=SELECT one, class, COUNT(*) OVER () FROM (SELECT 1 AS one, class FROM object) GROUP BY ROLLUP (class, one)

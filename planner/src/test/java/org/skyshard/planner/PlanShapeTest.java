@@ -62,7 +62,8 @@ class PlanShapeTest implements PlanningContext {
                 table.decColumn(),
                 table.parent(),
                 rowCount,
-                statistics);
+                statistics,
+                name.equals("detection") ? 3 : TableSchema.NO_COLUMN);
     }
 
     /** Each stage is its kind's initial (CHUNKS, PARTITIONS, SINGLE), followed by h, r or c for HASH, RANGE or CHUNK output. */
@@ -141,6 +142,40 @@ class PlanShapeTest implements PlanningContext {
         assertThat(text).contains(expectedText);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        1 | SELECT 1 FROM object o | CROSS JOIN LATERAL (SELECT o.flux * %1$d AS x%1$d) t%1$d
+        1 | SELECT 1 FROM object o, (SELECT 1 AS x0) t0 | , LATERAL (SELECT o.flux + x%2$d AS x%1$d WHERE o.ra > %1$d) t%1$d
+        1 | SELECT * FROM object o | CROSS JOIN LATERAL (SELECT AVG(flux) AS x%1$d FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) t%1$d
+        200 | SELECT * FROM object o | CROSS JOIN LATERAL (SELECT mjd - o.ra AS x%1$d FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) t%1$d
+        200 | SELECT 1 FROM object o WHERE TRUE | AND EXISTS (SELECT 1 FROM visit WHERE airmass < o.flux GROUP BY band HAVING COUNT(*) > %1$d)
+        200 | SELECT 1 FROM object o WHERE TRUE | AND (SELECT COUNT(*) FROM visit WHERE airmass < o.flux) > %1$d
+        """)
+    void doesNotDoubleThePlanForEachSubquery(int maximumScanCount, String prefix, String format) {
+        String sql = IntStream.rangeClosed(1, 16)
+                .mapToObj(index -> format.formatted(index, index - 1))
+                .collect(Collectors.joining(" ", prefix + " ", ""));
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(Stages::streamScans)
+                                .filter(scan -> scan.getTable().equals("object"))
+                                .count())
+                .isBetween(1L, (long) maximumScanCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BIGINT, true", "DECIMAL, false", "DOUBLE, false"})
+    void looksUpAChildIdOnlyInATypeOfItsIndex(String type, boolean expectedLookup) {
+        String sql =
+                "SELECT mjd FROM (SELECT CAST(detection_id AS %1$s) AS id, mjd FROM detection) t JOIN (VALUES (CAST(5 AS %1$s))) v (id) USING (id)"
+                        .formatted(type);
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(stage -> stage.getConstraintsList().stream())
+                                .anyMatch(ScanConstraint::hasOwnIds))
+                .isEqualTo(expectedLookup);
+    }
+
     @Test
     void reusesNothingButTheSyntaxTreeOfAnEarlierQuery() {
         Planner planner = new Planner();
@@ -177,6 +212,20 @@ class PlanShapeTest implements PlanningContext {
                 .extracting(ColumnSchema::name)
                 .containsExactly("ra", "x", "expression", "ra_3", "ra_2", "max_value", "expression_2");
         assertThat(query.columns()).extracting(ColumnSchema::unit).containsExactly("deg", "deg", "", "deg", "", "", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        deg | `` | SELECT ra FROM object UNION ALL SELECT ra FROM visit UNION ALL SELECT NULL
+        `` | pos.eq.ra | SELECT ra FROM object UNION ALL SELECT IN_UNIT(ra, 'arcsec') FROM visit
+        `` | `` | SELECT ra FROM object FULL JOIN (SELECT IN_UNIT(ra, 'mas') AS ra FROM visit) v USING (ra)
+        deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        deg | pos.ecliptic.lat | SELECT (SELECT TOP 1 ECLIPTIC_LATITUDE(ra, dec) FROM object)
+        deg | `` | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        """)
+    void keepsOnlyAnnotationsThatHoldForAllRows(String expectedUnit, String expectedUcd, String sql) {
+        ColumnSchema column = new Planner().plan(sql, this).columns().getFirst();
+        assertThat(List.of(column.unit(), column.ucd())).containsExactly(expectedUnit, expectedUcd);
     }
 
     @Test

@@ -38,6 +38,15 @@ class QueryErrorsTest {
             SELECT objectId FROM object | unknown column objectId; did you mean object_id?
             SELECT o.id_object FROM object o | unknown column o.id_object; did you mean object_id?
             SELECT ra >> 1 FROM object | SHIFT_RIGHT
+            SELECT IN_UNIT(ra, 'mas') FROM (SELECT ra FROM object UNION ALL SELECT IN_UNIT(ra, 'arcsec') FROM visit) t | IN_UNIT needs a value with a known unit
+            SELECT DISTANCE(ra, dec, 0, 0) FROM (SELECT ra, dec FROM object UNION ALL SELECT l, b FROM (VALUES (1, 2)) v (l, b)) t | ra and dec combine rows of different coordinate systems
+            SELECT flags // 10 FROM object | line 1, column 14: the operator // is not supported; use / to divide
+            SELECT 1 FROM object ANTI JOIN detection USING (object_id) | line 1, column 22: ANTI JOIN is not supported; use WHERE NOT EXISTS
+            SELECT 1 FROM (SELECT * FROM object) semi JOIN detection USING (object_id) | SEMI JOIN is not supported; use WHERE EXISTS
+            SELECT 1 FROM object o LEFT ANTI JOIN detection USING (object_id) | ANTI JOIN is not supported
+            SELECT 1 FROM object ASOF LEFT JOIN detection d ON mjd > flux | ASOF JOIN is not supported
+            SELECT flux ISNULL FROM object | ISNULL is not supported; use IS NULL
+            SELECT flags FROM object WHERE flags = '2.5' | '2.5' is not a valid INTEGER
             SELECT 1 >> FROM object | syntax error
             SELECT EPOCH_PROP_POS(1, 2, 3) | target_epoch), not 3 argument(s)
             SELECT ra FROM object TABLESAMPLE SYSTEM (101) | must be in [0, 100], not 101

@@ -39,6 +39,8 @@ class RandomFunctionTest {
                 "WITH t AS (SELECT band FROM visit) SELECT RAND() FROM t a JOIN t b USING (band)",
                 "SELECT (SELECT MAX(RAND()) FROM visit v WHERE v.band = d.band) FROM (SELECT band FROM visit) d WHERE band IS NOT NULL",
                 "SELECT r FROM (VALUES (0), (0)) v (x), LATERAL (SELECT x + RAND() AS r) s",
+                "SELECT r FROM detection d, LATERAL (SELECT d.mjd + RAND() AS r) s",
+                "SELECT (SELECT MAX(RAND()) FROM detection e WHERE e.object_id = d.object_id) FROM detection d WHERE object_id IS NOT NULL",
             })
     void givesDistinctValuesThatNoExecutionChanges(String sql) {
         List<Object> values = execute(sql, PlannerOptions.DEFAULT, 1);
@@ -80,6 +82,38 @@ class RandomFunctionTest {
                 + " WHERE EXISTS (SELECT 1 FROM t b WHERE a.id = b.id AND a.r = b.r)";
         assertThat(execute(sql, PlannerOptions.DEFAULT, 1))
                 .isEqualTo(execute("SELECT COUNT(detection_id) FROM detection", PlannerOptions.DEFAULT, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT %s, COUNT(*) FROM object GROUP BY %s ORDER BY 1",
+                "SELECT %1$s + 1, COUNT(*) FROM object GROUP BY %2$s HAVING %1$s > 2 ORDER BY %1$s",
+                "SELECT %1$s, GROUPING(%1$s), COUNT(*) FROM object GROUP BY GROUPING SETS ((%2$s), (%2$s, class), ()) ORDER BY 1, 3",
+                "SELECT %1$s, RANK() OVER (ORDER BY %1$s) FROM object GROUP BY %2$s ORDER BY 1"
+            })
+    void labelsEachGroupWithItsKey(String format) {
+        String key = "FLOOR(RAND(42) * 10)";
+        assertThat(execute(format.formatted(key, key), PlannerOptions.DEFAULT, 1))
+                .isEqualTo(execute(
+                        format.formatted("k", "k")
+                                .replace("FROM object", "FROM (SELECT class, " + key + " AS k FROM object) t"),
+                        PlannerOptions.DEFAULT,
+                        1));
+    }
+
+    @Test
+    void matchesUnseededKeyButKeepsTwoItemsIndependent() {
+        assertThat(execute(
+                        "SELECT FLOOR(RAND() * 5) FROM object GROUP BY FLOOR(RAND() * 5) ORDER BY 1",
+                        PlannerOptions.DEFAULT,
+                        1))
+                .containsExactly(0.0, 1.0, 2.0, 3.0, 4.0);
+        assertThat(execute(
+                        "SELECT FLOOR(RAND() * 2), FLOOR(RAND() * 2) FROM object GROUP BY 1, 2 ORDER BY 1, 2",
+                        PlannerOptions.DEFAULT,
+                        1))
+                .containsExactly(0.0, 0.0, 0.0, 1.0, 1.0, 0.0, 1.0, 1.0);
     }
 
     private static List<Object> execute(String sql, PlannerOptions options, int seed) {

@@ -53,7 +53,10 @@ public record BoundQuery(Relation relation, List<Field> fields, List<Ordering> o
         }
         List<Field> renamed = new ArrayList<>(fields);
         for (int index = 0; index < names.size(); index++) {
-            renamed.set(index, fields.get(index).withName(((SqlIdentifier) names.get(index)).getSimple()));
+            renamed.set(
+                    index,
+                    FieldAnnotations.renameField(
+                            fields.get(index), ((SqlIdentifier) names.get(index)).getSimple(), fields));
         }
         return new BoundQuery(relation, renamed, order);
     }

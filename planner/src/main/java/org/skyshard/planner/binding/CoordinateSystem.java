@@ -3,6 +3,7 @@ package org.skyshard.planner.binding;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.planner.typing.InvalidCallException;
 
@@ -47,23 +48,35 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
 
     /** Returns the system that two columns imply by their role in the table, their UCDs or their conventional names. */
     static CoordinateSystem inferFromColumns(Field longitude, Field latitude) {
+        if (longitude.position() == Field.Position.MIXED || latitude.position() == Field.Position.MIXED) {
+            throw new InvalidCallException(
+                    "the columns " + longitude.getName() + " and " + latitude.getName()
+                            + " combine rows of different coordinate systems; convert them to one system before they are combined");
+        }
         String ucd = longitude.schema().ucd().toLowerCase(Locale.ROOT);
-        String names = Scope.normalizeName(longitude.getName() + " " + latitude.getName());
         SkyFrame frame;
         if ((longitude.storedPosition() && latitude.storedPosition()) || ucd.startsWith("pos.eq.ra")) {
             frame = SkyFrame.ICRS;
-        } else if (ucd.startsWith("pos.ecliptic.lon")
-                || ECLIPTIC_NAMES.matcher(names).matches()) {
+        } else if (ucd.startsWith("pos.ecliptic.lon")) {
             frame = SkyFrame.ECLIPTIC;
-        } else if (ucd.startsWith("pos.galactic.lon")
-                || GALACTIC_NAMES.matcher(names).matches()) {
+        } else if (ucd.startsWith("pos.galactic.lon")) {
             frame = SkyFrame.GALACTIC;
-        } else if (EQUATORIAL_NAMES.matcher(names).matches()) {
-            frame = SkyFrame.ICRS;
         } else {
-            return DEFAULT;
+            frame = findFrameByNames(longitude.getName(), latitude.getName());
         }
-        return new CoordinateSystem(frame, Origin.INFERRED);
+        return frame == null ? DEFAULT : new CoordinateSystem(frame, Origin.INFERRED);
+    }
+
+    /** Returns the frame that has these conventional column names, or null. */
+    static @Nullable SkyFrame findFrameByNames(String longitudeName, String latitudeName) {
+        String names = Scope.normalizeName(longitudeName + " " + latitudeName);
+        if (ECLIPTIC_NAMES.matcher(names).matches()) {
+            return SkyFrame.ECLIPTIC;
+        }
+        if (GALACTIC_NAMES.matcher(names).matches()) {
+            return SkyFrame.GALACTIC;
+        }
+        return EQUATORIAL_NAMES.matcher(names).matches() ? SkyFrame.ICRS : null;
     }
 
     /** Returns true if the query's text names the frame. */

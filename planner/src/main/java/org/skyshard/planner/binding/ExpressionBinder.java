@@ -14,8 +14,10 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -99,16 +101,31 @@ final class ExpressionBinder {
         return geometries.findGeometry(node);
     }
 
-    /** Returns the geometry of the select list item that the identifier names, or null. */
+    /** Returns the field whose name and annotations describe {@code value}, which is the bound {@code node}; null if there is none. */
     @Nullable
-    Geometry findAliasedGeometry(SqlIdentifier identifier) {
+    Field findSource(SqlNode node, Scalar value) {
+        if (node instanceof SqlIdentifier identifier) {
+            Field field = findField(identifier);
+            return field != null && field.column() == value
+                    ? field
+                    : mapAlias(identifier, aliased -> findSource(aliased, value));
+        }
+        if (node.isA(SqlKind.QUERY)) {
+            return new OperatorBinder(this).bindScalarSubquery(node);
+        }
+        return node instanceof SqlCall call ? geometries.findComputedCoordinate(call, value) : null;
+    }
+
+    /** Applies {@code function} to the select list item that the identifier denotes here; returns null if it denotes none. */
+    <T> @Nullable T mapAlias(SqlIdentifier identifier, java.util.function.Function<SqlNode, @Nullable T> function) {
         SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
-        if (aliased == null || !activeAliases.add(aliased)) {
+        Field field = aliased == null ? null : findField(identifier);
+        if (aliased == null || (field != null && !isUnusableAfterGrouping(field)) || !activeAliases.add(aliased)) {
             return null;
         }
-        Geometry geometry = findGeometry(aliased);
+        T result = function.apply(aliased);
         activeAliases.remove(aliased);
-        return geometry;
+        return result;
     }
 
     /** Returns the field of the innermost scope that has one for the identifier. */
@@ -126,24 +143,31 @@ final class ExpressionBinder {
         return null;
     }
 
-    /** Returns the placeholder of a node's deferred value. */
-    Column defer(SqlNode node, ValueType type, DeferredValue value) {
+    /** Returns the placeholder of a node's deferred value. {@code signature} lists what distinguishes it from other values of its kind. */
+    Column defer(SqlNode node, ValueType type, DeferredValue value, Supplier<List<Scalar>> signature) {
         Column placeholder = scope.deferredNodes.computeIfAbsent(node, _ -> new Column(type));
-        scope.deferredValues.put(placeholder, value);
+        addDeferredValue(placeholder, value, signature);
         return placeholder;
+    }
+
+    void addDeferredValue(Column placeholder, DeferredValue value, Supplier<List<Scalar>> signature) {
+        Constant kind = Constant.of(value.getClass().getName());
+        scope.deferredValues.put(placeholder, value);
+        scope.signatures.put(
+                placeholder,
+                () -> new Call(
+                        Function.RANDOM, placeholder.type(), Relations.concatenate(List.of(kind), signature.get())));
     }
 
     private Scalar bindIdentifier(SqlIdentifier identifier) {
         if (identifier.isStar()) {
             throw new InvalidCallException("* is valid only in a select list and in COUNT(*)");
         }
-        SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
-        Field field = findField(identifier);
-        if (aliased != null && (field == null || isUnusableAfterGrouping(field)) && activeAliases.add(aliased)) {
-            Scalar value = bind(aliased);
-            activeAliases.remove(aliased);
-            return value;
+        Scalar aliasedValue = mapAlias(identifier, this::bind);
+        if (aliasedValue != null) {
+            return aliasedValue;
         }
+        Field field = findField(identifier);
         if (field != null) {
             return field.column();
         }
@@ -166,6 +190,7 @@ final class ExpressionBinder {
         return (scope.clause == Clause.HAVING || scope.clause == Clause.ORDER_BY)
                 && activeAliases.isEmpty()
                 && scope.isAggregated()
+                && scope.fields.contains(field)
                 && !scope.groupedColumns.contains(field.column());
     }
 
@@ -206,7 +231,11 @@ final class ExpressionBinder {
                 long seed = call.operandCount() == 1
                         ? Literals.requireInteger("the seed of RAND", bind(call.operand(0)))
                         : queries.getRandomSeed(call);
-                yield defer(call, ValueType.DOUBLE, new DeferredValue.RandomNumber(seed));
+                yield defer(
+                        call,
+                        ValueType.DOUBLE,
+                        new DeferredValue.RandomNumber(seed),
+                        () -> call.operandCount() == 1 ? List.of(Constant.of(seed)) : List.of());
             }
             default ->
                 throw new InvalidCallException(

@@ -16,7 +16,7 @@ import org.skyshard.planner.scalar.Types;
  * @param schema the name and annotations
  * @param geometry the components, if the column is the text form of a geometry
  * @param qualifiedOnly true for a column that USING or NATURAL merged with another
- * @param storedPosition true for the ra or dec column that a table's manifest names, which is ICRS
+ * @param position what is known about the column as a coordinate, besides its UCD and name
  */
 public record Field(
         List<String> qualifier,
@@ -24,13 +24,32 @@ public record Field(
         Column column,
         @Nullable Geometry geometry,
         boolean qualifiedOnly,
-        boolean storedPosition) {
+        Position position) {
+    public enum Position {
+        OTHER,
+        /** The ra column that a table's manifest names, which is ICRS. */
+        STORED_RA,
+        STORED_DEC,
+        /** Rows from columns with different coordinate systems. */
+        MIXED
+    }
+
     static Field create(String name, Column column) {
-        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, false);
+        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, Position.OTHER);
     }
 
     static DataType getDataType(Scalar value) {
         return PlanTypes.toDataType(Types.toPlanType(value.type()));
+    }
+
+    boolean storedPosition() {
+        return position == Position.STORED_RA || position == Position.STORED_DEC;
+    }
+
+    Field withAnnotations(String unit, String ucd, String description, Position newPosition) {
+        ColumnSchema annotated =
+                new ColumnSchema(schema.name(), schema.type(), unit, ucd, description, schema.uploaded());
+        return new Field(qualifier, annotated, column, geometry, qualifiedOnly, newPosition);
     }
 
     public String getName() {
@@ -44,11 +63,11 @@ public record Field(
     public Field withName(String name) {
         ColumnSchema renamed = new ColumnSchema(
                 name, schema.type(), schema.unit(), schema.ucd(), schema.description(), schema.uploaded());
-        return new Field(qualifier, renamed, column, geometry, qualifiedOnly, storedPosition);
+        return new Field(qualifier, renamed, column, geometry, qualifiedOnly, position);
     }
 
     Field withQualifier(List<String> newQualifier) {
-        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, storedPosition);
+        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, position);
     }
 
     Field withColumn(Column newColumn, @Nullable Geometry newGeometry) {
@@ -59,7 +78,7 @@ public record Field(
                 schema.ucd(),
                 schema.description(),
                 schema.uploaded());
-        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, storedPosition);
+        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, position);
     }
 
     /** Returns true if a reference with these leading name parts can denote this field. */

@@ -63,7 +63,7 @@ final class FrameConversion {
                 : 1;
     }
 
-    private static SkyFrame getFrame(Call conversion, int argumentIndex) {
+    static SkyFrame getFrame(Call conversion, int argumentIndex) {
         return SkyFrame.valueOf(String.valueOf(((Constant) conversion.getArgument(argumentIndex)).value()));
     }
 }

@@ -33,6 +33,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
@@ -180,12 +181,20 @@ final class FromBinder {
             conditions.add(new Call(Function.EQUAL, ValueType.BOOLEAN, pair));
             merged.addAll(List.of(leftField.column(), rightField.column()));
             Field field = type == JoinType.RIGHT ? rightField : leftField;
+            ValueType commonType = pair.getFirst().type();
             if (type == JoinType.FULL) {
-                field = field.withColumn(new Column(pair.getFirst().type()), null);
-                assignments.put(
-                        field.column(),
-                        new Call(Function.COALESCE, pair.getFirst().type(), pair));
+                field = FieldAnnotations.mergeFields(
+                        field.withColumn(new Column(commonType), null),
+                        List.of(leftField, rightField),
+                        List.of(left.fields(), right.fields()));
+                assignments.put(field.column(), new Call(Function.COALESCE, commonType, pair));
+            } else if (Types.isInteger(field.column().type()) && Types.isFloatingPoint(commonType)) {
+                // The merged column has the common type. Other conversions change no arithmetic.
+                Scalar converted = Scalars.cast(field.column(), commonType);
+                field = field.withColumn(new Column(commonType), null);
+                assignments.put(field.column(), converted);
             }
+
             commonFields.put(leftField.column(), field.withQualifier(List.of()));
         }
         for (Field field : scope.fields) {
@@ -201,7 +210,7 @@ final class FromBinder {
                                     field.column(),
                                     field.geometry(),
                                     true,
-                                    field.storedPosition())
+                                    field.position())
                             : field);
         }
         Relation joined = createJoin(type, left.relation(), right.relation(), Scalars.conjoin(conditions), scope);

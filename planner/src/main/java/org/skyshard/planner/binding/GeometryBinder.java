@@ -59,23 +59,23 @@ final class GeometryBinder {
         if (CONSTRUCTORS.contains(name)) {
             return construct(name, call.getOperandList()).formatText();
         }
-        if (name.equals("DISTANCE") && call.operandCount() == 4) {
-            List<Scalar> coordinates = expressions.bindAll(call.getOperandList());
-            return new Call(
-                    Function.DISTANCE,
-                    ValueType.DOUBLE,
-                    coordinates.stream()
-                            .map(value -> Coercions.toDouble(name, value))
-                            .toList());
-        }
+        boolean takesCoordinates = name.equals("DISTANCE") && call.operandCount() == 4;
         boolean binary = name.equals("CONTAINS") || name.equals("INTERSECTS") || name.equals("DISTANCE");
-        if (name.equals("DISTANCE") && call.operandCount() != 2) {
+        if (name.equals("DISTANCE") && call.operandCount() != 2 && !takesCoordinates) {
             throw new InvalidCallException(
                     "DISTANCE takes two points or four numbers, not " + call.operandCount() + " argument(s)");
         }
-        Coercions.checkArgumentCount(name, call.operandCount(), binary ? 2 : 1, binary ? 2 : 1);
-        Geometry first = requireGeometry(name, call.operand(0));
-        Geometry second = binary ? requireGeometry(name, call.operand(1)) : first;
+        Geometry first;
+        Geometry second;
+        if (takesCoordinates) {
+            first = bindPosition(name, call.operand(0), call.operand(1));
+            second = bindPosition(name, call.operand(2), call.operand(3));
+        } else {
+            Coercions.checkArgumentCount(name, call.operandCount(), binary ? 2 : 1, binary ? 2 : 1);
+            first = requireGeometry(name, call.operand(0));
+            second = binary ? requireGeometry(name, call.operand(1)) : first;
+        }
+
         if (binary) {
             first = first.withSystem(first.system().resolveAgainst(second.system()));
             second = second.withSystem(second.system().resolveAgainst(first.system()));
@@ -93,6 +93,38 @@ final class GeometryBinder {
             case "COORDSYS" -> Constant.of(first.system().frame().name());
             default -> requirePoint(name, first).components().get(name.equals("COORD1") ? 0 : 1);
         };
+    }
+
+    /** Returns a field that has the coordinate system of {@code value}, which is the bound {@code call}; null if it is no coordinate. */
+    @Nullable
+    Field findComputedCoordinate(SqlCall call, Scalar value) {
+        String name = ExpressionBinder.getFunctionName(call);
+        if (name.equals("COORD1") || name.equals("COORD2")) {
+            CoordinateSystem system = requireGeometry(name, call.operand(0)).system();
+            return system.equals(CoordinateSystem.DEFAULT)
+                    ? null
+                    : FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
+        }
+        return value instanceof Call conversion
+                        && (conversion.function() == Function.FRAME_LONGITUDE
+                                || conversion.function() == Function.FRAME_LATITUDE)
+                ? FieldAnnotations.createCoordinate(
+                        FrameConversion.getFrame(conversion, 3), conversion.function() == Function.FRAME_LONGITUDE)
+                : null;
+    }
+
+    /** Returns the point of two coordinates, in the system that they imply. */
+    private Geometry bindPosition(String name, SqlNode longitudeNode, SqlNode latitudeNode) {
+        List<Scalar> position = expressions.bindAll(List.of(longitudeNode, latitudeNode));
+        Field longitude = expressions.findSource(longitudeNode, position.getFirst());
+        Field latitude = expressions.findSource(latitudeNode, position.getLast());
+        position.replaceAll(value -> Coercions.toDouble(name, value));
+        return new Geometry(
+                GeometryType.POINT,
+                longitude == null || latitude == null
+                        ? CoordinateSystem.DEFAULT
+                        : CoordinateSystem.inferFromColumns(longitude, latitude),
+                position);
     }
 
     /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the query names the point's frame. */
@@ -113,7 +145,7 @@ final class GeometryBinder {
     Geometry findGeometry(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
-            return field == null ? expressions.findAliasedGeometry(identifier) : field.geometry();
+            return field == null ? expressions.mapAlias(identifier, this::findGeometry) : field.geometry();
         }
         if (node.getKind() == SqlKind.CAST
                 && ((SqlCall) node).operand(1) instanceof SqlDataTypeSpec type
@@ -242,7 +274,7 @@ final class GeometryBinder {
                     declared = parseSystem(name, value);
                     continue;
                 }
-                field = operand instanceof SqlIdentifier identifier ? expressions.findField(identifier) : null;
+                field = expressions.findSource(operand, value);
                 if (previousField != null && field != null) {
                     checkStoredPosition(name, declared, previousField, field);
                     systems.set(

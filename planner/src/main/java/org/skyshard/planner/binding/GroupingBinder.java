@@ -37,6 +37,9 @@ final class GroupingBinder {
     private final Scope scope;
     private final SelectList selectList;
     private final Map<Scalar, Column> keyColumns = new LinkedHashMap<>();
+    /** The keys that have RAND or a subquery, by their signatures. */
+    private final Map<Scalar, Scalar> deferredKeys = new HashMap<>();
+
     private List<Set<Scalar>> groupingSets = List.of(Set.of());
 
     GroupingBinder(ExpressionBinder expressions, SelectList selectList) {
@@ -84,12 +87,32 @@ final class GroupingBinder {
                 : aggregateSets(input.getRelation(), keys, calls, setIndex);
         Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
         keys.forEach(ungrouped::remove);
-        return new RelationBuilder(scope, aggregated, value -> {
+        return new RelationBuilder(scope, aggregated, written -> {
+            Scalar value = matchDeferredKeys(written);
             Scalar rewritten =
                     keyColumns.containsKey(value) ? keyColumns.get(value) : Scalars.substitute(value, replacements);
             checkGrouped(rewritten, replacements, ungrouped, select);
             return rewritten;
         });
+    }
+
+    /** Each RAND call and subquery has a placeholder of its own, so a key that is written twice matches only by its signature. */
+    private Scalar matchDeferredKeys(Scalar value) {
+        if (deferredKeys.isEmpty() || keyColumns.containsKey(value) || !hasDeferredValue(value)) {
+            return value;
+        }
+        Scalar key = deferredKeys.get(scope.createSignature(value));
+        return key != null ? key : value instanceof Call call ? call.mapArguments(this::matchDeferredKeys) : value;
+    }
+
+    /** A key that GROUP BY writes out equals an earlier one that is written alike. Two select list items stay two keys. */
+    private Scalar addKey(Scalar key, boolean isWrittenOut) {
+        Scalar earlier = hasDeferredValue(key) ? deferredKeys.putIfAbsent(scope.createSignature(key), key) : null;
+        return isWrittenOut && earlier != null ? earlier : key;
+    }
+
+    private boolean hasDeferredValue(Scalar value) {
+        return Scalars.referencesAny(value, scope.deferredValues.keySet());
     }
 
     /** Keys that simplify to the same expression still need a column each if a grouping set can omit one of them. */
@@ -161,13 +184,15 @@ final class GroupingBinder {
     }
 
     private Scalar computeGrouping(GroupingCall call, Column setIndex) {
-        if (!keyColumns.keySet().containsAll(call.arguments())) {
+        List<Scalar> arguments =
+                call.arguments().stream().map(this::matchDeferredKeys).toList();
+        if (!keyColumns.keySet().containsAll(arguments)) {
             throw SqlErrors.create(call.node(), "the arguments of GROUPING must be GROUP BY expressions");
         }
         List<Scalar> branches = new ArrayList<>();
         for (int index = 0; index < groupingSets.size(); index++) {
             long mask = 0;
-            for (Scalar argument : call.arguments()) {
+            for (Scalar argument : arguments) {
                 mask = mask << 1 | (groupingSets.get(index).contains(argument) ? 0 : 1);
             }
             if (index < groupingSets.size() - 1) {
@@ -216,7 +241,11 @@ final class GroupingBinder {
             }
             SelectList.Output output = selectList.bindItem(item == null ? new SelectList.Item("", node, null) : item);
             Geometry geometry = output.geometry();
-            return Relations.concatenate(List.of(output.value()), geometry == null ? List.of() : geometry.components());
+            boolean isWrittenOut = item == null;
+            return Relations.concatenate(List.of(output.value()), geometry == null ? List.of() : geometry.components())
+                    .stream()
+                    .map(key -> addKey(key, isWrittenOut))
+                    .toList();
         });
     }
 

@@ -83,7 +83,11 @@ final class OperatorBinder {
             case ALL -> Scalars.negate(bindAny(Comparisons.negate(getQuantifiedComparison(call)), call));
             case EXISTS -> {
                 Relation relation = bindSubquery(call.operand(0), 0).relation();
-                yield expressions.defer(call, ValueType.BOOLEAN, new DeferredValue.Exists(relation));
+                yield expressions.defer(
+                        call,
+                        ValueType.BOOLEAN,
+                        new DeferredValue.Exists(relation),
+                        () -> List.of(createKey(call.operand(0))));
             }
             case CASE -> bindCase((SqlCase) call);
             case CAST -> {
@@ -122,7 +126,13 @@ final class OperatorBinder {
         bound = field.withColumn(
                 (Column) defer.apply(field.column()), geometry == null ? null : geometry.mapComponents(defer));
         DeferredValue value = new DeferredValue.ScalarSubquery(query.relation(), outputs);
-        outputs.keySet().forEach(placeholder -> scope.deferredValues.put(placeholder, value));
+        List<Column> placeholders = List.copyOf(outputs.keySet());
+        for (Column placeholder : placeholders) {
+            expressions.addDeferredValue(
+                    placeholder,
+                    value,
+                    () -> List.of(createKey(node), Constant.of((long) placeholders.indexOf(placeholder))));
+        }
         scope.scalarSubqueries.put(node, bound);
         return bound;
     }
@@ -159,8 +169,8 @@ final class OperatorBinder {
     }
 
     private Scalar bindArithmetic(Function function, SqlCall call) {
-        return ScalarFunctions.bindArithmetic(
-                "operator " + call.getOperator().getName(), function, expressions.bindAll(call.getOperandList()));
+        return Intervals.reorderDurations(ScalarFunctions.bindArithmetic(
+                "operator " + call.getOperator().getName(), function, expressions.bindAll(call.getOperandList())));
     }
 
     /** Binds + or -, whose operands may be timestamps and intervals. */
@@ -177,7 +187,7 @@ final class OperatorBinder {
         Scalar second = expressions.bind(term);
         return first.type() == ValueType.TIMESTAMP || second.type() == ValueType.TIMESTAMP
                 ? Intervals.bindArithmetic(function, first, second)
-                : ScalarFunctions.bindArithmetic(name, function, List.of(first, second));
+                : Intervals.reorderDurations(ScalarFunctions.bindArithmetic(name, function, List.of(first, second)));
     }
 
     private static boolean isInterval(SqlNode node) {
@@ -269,7 +279,11 @@ final class OperatorBinder {
             outputs.add(pair.get(1));
         }
         return expressions.defer(
-                call, ValueType.BOOLEAN, new DeferredValue.Any(comparison, operands, query.relation(), outputs));
+                call,
+                ValueType.BOOLEAN,
+                new DeferredValue.Any(comparison, operands, query.relation(), outputs),
+                () -> Relations.concatenate(
+                        List.of(Constant.of(comparison.name()), createKey(call.operand(1))), operands));
     }
 
     private Scalar bindInList(Scalar value, SqlNodeList list) {
@@ -302,6 +316,10 @@ final class OperatorBinder {
                     node, "the subquery has " + query.fields().size() + " column(s), expected " + columnCount);
         }
         return query;
+    }
+
+    private Scalar createKey(SqlNode subquery) {
+        return Constant.of(expressions.getQueries().getText().createSubqueryKey(subquery));
     }
 
     private static Function getQuantifiedComparison(SqlCall call) {

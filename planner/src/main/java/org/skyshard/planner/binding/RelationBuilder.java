@@ -5,10 +5,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -24,7 +28,9 @@ import org.skyshard.planner.scalar.Simplifier;
 final class RelationBuilder {
     private final Scope scope;
     private final UnaryOperator<Scalar> grouping;
-    private final Map<Scalar, Scalar> resolvedValues = new HashMap<>();
+    /** The values of placeholders, by the condition that selects the rows for which they were computed. */
+    private final Map<Scalar, Map<Column, Scalar>> resolvedValues = new HashMap<>();
+
     private final Map<Scalar, Column> materializedValues = new HashMap<>();
     private Relation relation;
     private @Nullable List<Column> rowKeys;
@@ -102,7 +108,7 @@ final class RelationBuilder {
             Call negation = Scalars.matchCall(conjunct, Function.NOT);
             Scalar operand = negation == null ? conjunct : negation.getArgument(0);
             DeferredValue value = operand instanceof Column column ? scope.deferredValues.get(column) : null;
-            SubqueryJoins joins = new SubqueryJoins(this);
+            SubqueryJoins joins = new SubqueryJoins(this, Constant.TRUE);
             if (value instanceof DeferredValue.Exists exists) {
                 joins.filterExists(exists.relation(), Constant.TRUE, negation != null);
             } else if (value instanceof DeferredValue.Any any && any.comparison() == Function.EQUAL) {
@@ -115,20 +121,61 @@ final class RelationBuilder {
     }
 
     private Scalar expand(Scalar value) {
-        if (scope.deferredValues.isEmpty()) {
-            return value;
-        }
-        for (Column column : Scalars.getColumns(value)) {
-            DeferredValue deferred = scope.deferredValues.get(column);
-            if (deferred != null && !resolvedValues.containsKey(column)) {
-                resolvedValues.putAll(compute(column, deferred));
-            }
-        }
-        return Scalars.substitute(value, resolvedValues);
+        return scope.deferredValues.isEmpty() ? value : expand(value, () -> Constant.TRUE);
     }
 
-    private Map<Column, Scalar> compute(Column placeholder, DeferredValue value) {
-        SubqueryJoins joins = new SubqueryJoins(this);
+    /** {@code guard} gives the condition under which the enclosing CASE expressions evaluate the value. */
+    private Scalar expand(Scalar value, Supplier<Scalar> guard) {
+        if (value instanceof Call call) {
+            return call.function() == Function.CASE
+                    ? expandCase(call, guard)
+                    : call.mapArguments(argument -> expand(argument, guard));
+        }
+        if (!(value instanceof Column placeholder) || !scope.deferredValues.containsKey(placeholder)) {
+            return value;
+        }
+        DeferredValue deferred = Objects.requireNonNull(scope.deferredValues.get(placeholder));
+        Scalar resolved = resolvedValues.getOrDefault(Constant.TRUE, Map.of()).get(placeholder);
+        if (resolved != null) {
+            return resolved;
+        }
+        Scalar condition = canFail(deferred) ? guard.get() : Constant.TRUE;
+        Map<Column, Scalar> values = resolvedValues.computeIfAbsent(condition, _ -> new HashMap<>());
+        if (!values.containsKey(placeholder)) {
+            values.putAll(compute(placeholder, deferred, condition));
+        }
+        return Objects.requireNonNull(values.get(placeholder));
+    }
+
+    private Scalar expandCase(Call call, Supplier<Scalar> guard) {
+        List<Scalar> arguments = new ArrayList<>();
+        for (Scalar argument : call.arguments()) {
+            arguments.add(
+                    expand(argument, () -> Scalars.createCase(guard.get(), testReached(arguments), Constant.FALSE)));
+        }
+        return new Call(Function.CASE, call.type(), arguments);
+    }
+
+    /** Returns the condition under which a CASE evaluates the argument that follows {@code precedingArguments}. */
+    private static Scalar testReached(List<Scalar> precedingArguments) {
+        List<Scalar> branches = new ArrayList<>();
+        for (int index = 0; index < precedingArguments.size(); index += 2) {
+            branches.addAll(
+                    List.of(precedingArguments.get(index), Constant.of(index == precedingArguments.size() - 1)));
+        }
+        branches.add(Constant.of(precedingArguments.size() % 2 == 0));
+        return branches.size() == 1 ? Constant.TRUE : new Call(Function.CASE, ValueType.BOOLEAN, branches);
+    }
+
+    private boolean canFail(DeferredValue value) {
+        return value instanceof DeferredValue.Subquery subquery
+                && (Failures.canFail(subquery.relation())
+                        || (value instanceof DeferredValue.Any any
+                                && any.operands().stream().anyMatch(operand -> Failures.canFail(relation, operand))));
+    }
+
+    private Map<Column, Scalar> compute(Column placeholder, DeferredValue value, Scalar guard) {
+        SubqueryJoins joins = new SubqueryJoins(this, guard);
         return switch (value) {
             case DeferredValue.ScalarSubquery subquery -> joins.computeScalars(subquery);
             case DeferredValue.Exists(var subquery) -> Map.of(placeholder, joins.computeExists(subquery));

@@ -15,7 +15,9 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
 
 /**
@@ -40,6 +42,9 @@ final class Scope {
     final IdentityHashMap<SqlNode, Column> deferredNodes = new IdentityHashMap<>();
 
     final IdentityHashMap<SqlNode, Field> scalarSubqueries = new IdentityHashMap<>();
+
+    /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
+    final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();
 
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
@@ -86,6 +91,15 @@ final class Scope {
     BoundQuery findCommonTable(String name) {
         BoundQuery table = commonTables.get(normalizeName(name));
         return table != null || parent == null ? table : parent.findCommonTable(name);
+    }
+
+    /** Replaces each placeholder of a deferred value by its signature. The result serves only for comparisons. */
+    Scalar createSignature(Scalar value) {
+        if (value instanceof Call call) {
+            return call.mapArguments(this::createSignature);
+        }
+        Supplier<Scalar> signature = value instanceof Column column ? signatures.get(column) : null;
+        return signature == null ? value : createSignature(signature.get());
     }
 
     boolean isAggregated() {

@@ -89,7 +89,7 @@ final class SelectBinder {
                 groupBy != null || select.getHaving() != null || scope.isAggregated() || !scope.groupingCalls.isEmpty();
         RelationBuilder builder = aggregated ? grouping.aggregate(input, select) : input;
         builder.addFilter(having);
-        WindowBinder.addWindows(scope, builder);
+        WindowBinder.addWindows(scope, builder, aggregated ? List.of() : inheritedOrder);
         builder.addFilter(qualify);
         boolean inheritsOrder = order.isEmpty() && !aggregated && !select.isDistinct();
         return buildOutput(
@@ -148,7 +148,7 @@ final class SelectBinder {
                     column,
                     geometry == null ? null : geometry.mapComponents(assign),
                     false,
-                    field.storedPosition()));
+                    field.position()));
         }
         List<Column> visibleColumns = List.copyOf(assignments.keySet());
         Map<Column, Ordering> orderings = new LinkedHashMap<>();

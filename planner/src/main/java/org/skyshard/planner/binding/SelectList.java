@@ -10,7 +10,6 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -64,18 +63,25 @@ final class SelectList {
             boolean aliased = !expressions.getScope().aliases.isEmpty()
                     && expressions.getScope().aliases.get(Scope.normalizeName(item.name())) == node;
             boolean named = aliased || !item.name().equalsIgnoreCase(source.getName());
-            return new Output(named ? item.name() : source.getName(), value, source.geometry(), source);
+            String name = named ? item.name() : source.getName();
+            return new Output(
+                    name,
+                    value,
+                    source.geometry(),
+                    FieldAnnotations.renameField(source, name, expressions.getScope().fields));
         }
         String unit = new UnitBinder(expressions).getTargetUnit(node);
         if (!unit.isEmpty()) {
-            ColumnSchema schema = new ColumnSchema(item.name(), Field.getDataType(value), unit, "", "");
             return new Output(
                     item.name(),
                     value,
                     null,
-                    new Field(List.of(), schema, new Column(value.type()), null, false, false));
+                    Field.create(item.name(), new Column(value.type()))
+                            .withAnnotations(unit, "", "", Field.Position.OTHER));
         }
-        return new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, null);
+        return source == null
+                ? new Output(item.name(), value, expressions.findGeometry(node), expressions.findSource(node, value))
+                : new Output(item.name(), value, null, null);
     }
 
     /** Returns the item whose position an integer literal gives; null for any other node. */

@@ -85,6 +85,16 @@ final class SetOperationBinder {
                 fields.set(index, fields.get(index).withColumn(new Column(type), null));
             }
         }
+        List<List<Field>> tables = inputs.stream().map(BoundQuery::fields).toList();
+        for (int index = 0; index < fields.size(); index++) {
+            int fieldIndex = index;
+            fields.set(
+                    index,
+                    FieldAnnotations.mergeFields(
+                            fields.get(index),
+                            tables.stream().map(table -> table.get(fieldIndex)).toList(),
+                            tables));
+        }
         return fields;
     }
 

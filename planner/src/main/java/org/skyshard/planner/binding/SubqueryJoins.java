@@ -3,7 +3,6 @@ package org.skyshard.planner.binding;
 import static org.skyshard.planner.scalar.Scalars.createPredicate;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -41,9 +40,12 @@ final class SubqueryJoins {
     }
 
     private final RelationBuilder builder;
+    private final Scalar guard;
 
-    SubqueryJoins(RelationBuilder builder) {
+    /** {@code guard} selects the rows whose computed values are used. */
+    SubqueryJoins(RelationBuilder builder, Scalar guard) {
         this.builder = builder;
+        this.guard = guard;
     }
 
     /** Keeps the rows for which the subquery has a row that satisfies the condition, or has none if negated. */
@@ -204,20 +206,9 @@ final class SubqueryJoins {
     private List<Scalar> joinAggregates(Relation subquery, List<Aggregation> aggregations) {
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         aggregations.forEach(call -> calls.put(new Column(call.type()), call.mapScalars(Simplifier::simplify)));
-        Relation global = new Relation.Aggregate(subquery, List.of(), calls);
-        Relation outer = builder.getRelation();
-        if (Collections.disjoint(Relations.getFreeColumns(global), outer.getColumns())) {
-            builder.setRelation(Relations.join(JoinType.INNER, outer, global, Constant.TRUE));
-            return List.copyOf(calls.keySet());
-        }
-        // With a constant key, an empty input gives no row, as after decorrelation; the outer join restores the row.
-        Column key = new Column(ValueType.BOOLEAN);
-        Relation grouped =
-                new Relation.Aggregate(Relations.extend(subquery, Map.of(key, Constant.TRUE)), List.of(key), calls);
-        builder.setRelation(Decorrelator.joinLateral(JoinType.LEFT, outer, grouped, Constant.TRUE));
-        List<Scalar> values = new ArrayList<>();
-        calls.forEach(
-                (column, call) -> values.add(call.isCount() ? Scalars.apply(Function.COALESCE, column, ZERO) : column));
-        return values;
+        Decorrelator.AggregateJoin joined = Decorrelator.joinAggregates(
+                builder.getRelation(), new Relation.Aggregate(subquery, List.of(), calls), guard);
+        builder.setRelation(joined.relation());
+        return List.copyOf(joined.values().values());
     }
 }

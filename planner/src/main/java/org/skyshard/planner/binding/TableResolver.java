@@ -179,8 +179,10 @@ final class TableResolver {
         for (ColumnSchema schema : table.columns()) {
             Column column = new Column(PlanTypes.toValueType(schema.type()));
             indexes.put(column, fields.size());
-            boolean isPosition = fields.size() == table.raColumn() || fields.size() == table.decColumn();
-            fields.add(new Field(qualifier, schema, column, null, false, isPosition));
+            Field.Position position = fields.size() == table.raColumn()
+                    ? Field.Position.STORED_RA
+                    : fields.size() == table.decColumn() ? Field.Position.STORED_DEC : Field.Position.OTHER;
+            fields.add(new Field(qualifier, schema, column, null, false, position));
         }
         return new BoundQuery(new Relation.Scan(table, indexes, batches), fields);
     }

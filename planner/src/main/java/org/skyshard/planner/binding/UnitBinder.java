@@ -3,6 +3,7 @@ package org.skyshard.planner.binding;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,17 @@ final class UnitBinder {
     /** Returns an empty string if the unit is unknown. That includes any product: {@code ra * 3600} is hardly in degrees. */
     private String deriveUnit(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
+            String aliasedUnit = expressions.mapAlias(identifier, this::deriveUnit);
             Field field = expressions.findField(identifier);
-            return field == null ? "" : field.schema().unit();
+            return aliasedUnit != null
+                    ? aliasedUnit
+                    : field == null ? "" : field.schema().unit();
+        }
+        if (node.isA(SqlKind.QUERY)) {
+            return new OperatorBinder(expressions)
+                    .bindScalarSubquery(node)
+                    .schema()
+                    .unit();
         }
         if (!(node instanceof SqlCall call)) {
             return "";

@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
+import org.skyshard.plan.WindowCalls;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
@@ -54,12 +55,23 @@ final class WindowBinder {
         return FUNCTIONS.containsKey(name);
     }
 
-    /** Adds one operator for each distinct partitioning and ordering among the scope's calls. */
-    static void addWindows(Scope scope, RelationBuilder builder) {
+    /**
+     * Adds one operator for each distinct partitioning and ordering among the scope's calls.
+     *
+     * @param inputOrder the order of the rows, which a window without ORDER BY follows; may be empty
+     */
+    static void addWindows(Scope scope, RelationBuilder builder, List<SortExpression> inputOrder) {
         Map<Specification, Map<Column, WindowFunction>> operators = new LinkedHashMap<>();
-        scope.windows.forEach((request, placeholder) -> operators
-                .computeIfAbsent(request.specification(), _ -> new LinkedHashMap<>())
-                .put(placeholder, request.function().mapScalars(builder::resolve)));
+        scope.windows.forEach((written, placeholder) -> {
+            Request request = inheritOrder(written, inputOrder);
+            // A constant is not the grouping key that equals it, which is NULL in the subtotals of ROLLUP.
+            operators
+                    .computeIfAbsent(request.specification(), _ -> new LinkedHashMap<>())
+                    .put(
+                            placeholder,
+                            request.function()
+                                    .mapScalars(value -> value instanceof Constant ? value : builder.resolve(value)));
+        });
         // Partitioned windows come first: they may be chunk-local, and an unpartitioned one gathers its input.
         List<Specification> specifications = new ArrayList<>(operators.keySet());
         specifications.sort(
@@ -75,6 +87,26 @@ final class WindowBinder {
             builder.setRelation(new Relation.Window(
                     builder.getRelation(), partition, order, Objects.requireNonNull(operators.get(specification))));
         }
+    }
+
+    /** Orders a call that has no ORDER BY, and depends on the order of its rows, by {@code inputOrder}. Its frame keeps its rows. */
+    private static Request inheritOrder(Request request, List<SortExpression> inputOrder) {
+        WindowFunction function = request.function();
+        if (inputOrder.isEmpty() || !request.specification().order().isEmpty() || !function.dependsOnPeerOrder()) {
+            return request;
+        }
+        if (WindowCalls.coversPartition(function.template(), false)) {
+            if (function.aggregation() != null) {
+                return request;
+            }
+            WindowCall.Builder frame = function.template().toBuilder().setFrameUnit(WindowCall.FrameUnit.ROWS);
+            frame.getStartBuilder().setKind(WindowCall.Bound.Kind.UNBOUNDED_PRECEDING);
+            frame.getEndBuilder().setKind(WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING);
+            function = new WindowFunction(frame.build(), function.arguments(), null);
+        }
+        return function.ignoresPeerGroups()
+                ? new Request(new Specification(request.specification().partition(), inputOrder), function)
+                : request;
     }
 
     Scalar bindPlaceholder(SqlCall over) {

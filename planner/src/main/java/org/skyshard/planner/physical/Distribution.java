@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.DistanceCondition;
@@ -96,7 +97,11 @@ sealed interface Distribution {
             StoredColumn source = findSource(value);
             return source != null
                     && source.isOwnId()
-                    && (value instanceof Column
+                    && (value.type()
+                                    == PlanTypes.toValueType(source.table()
+                                            .columns()
+                                            .get(source.index())
+                                            .type())
                             || value.type() == ValueType.BIGINT
                             || value.type() == ValueType.INTEGER);
         }

@@ -3,13 +3,16 @@ package org.skyshard.planner.rewrite;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.logical.ColumnOrigin;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Failures;
@@ -23,10 +26,48 @@ import org.skyshard.planner.scalar.Scalars;
 
 /** Plans a join whose right input references columns of its left input. */
 public final class Decorrelator {
+
+    /** The number of repeated operators in a domain's source up to which it is copied once more. */
+    private static final int MAXIMUM_REPEATED_OPERATORS = 24;
+
+    /** Beyond this number of repeated operators, a source that cannot be reduced is evaluated once and stored. */
+    private static final int MAXIMUM_EVALUATED_OPERATORS = 100;
+
+    /** A join with global aggregates, and the value of each aggregate's column as an expression over it. */
+    public record AggregateJoin(Relation relation, Map<Column, Scalar> values) {}
+
     private Decorrelator() {}
 
     /** Returns the INNER, LEFT, SEMI or ANTI join. It may output additional columns. */
-    public static Relation joinLateral(JoinType type, Relation left, Relation subquery, Scalar condition) {
+    public static Relation joinLateral(JoinType type, Relation left, Relation right, Scalar condition) {
+        return joinLateral(type, left, right, condition, Constant.TRUE);
+    }
+
+    /**
+     * Joins the one row of a global aggregate to each left row.
+     *
+     * @param guard selects the left rows whose values are used; the other rows cause no error in the aggregate's input
+     */
+    public static AggregateJoin joinAggregates(Relation left, Relation.Aggregate global, Scalar guard) {
+        Map<Column, Scalar> values = Relations.createIdentity(global.getColumns());
+        if (Collections.disjoint(Relations.getFreeColumns(global), left.getColumns())) {
+            return new AggregateJoin(Relations.join(JoinType.INNER, left, global, Constant.TRUE), values);
+        }
+        // With a constant key, an empty input gives no row, as after decorrelation; the outer join restores the row.
+        Column key = new Column(ValueType.BOOLEAN);
+        Map<Column, Aggregation> calls = new LinkedHashMap<>();
+        global.calls().forEach((column, call) -> {
+            Column result = new Column(column.type());
+            calls.put(result, call);
+            values.put(column, call.isCount() ? Scalars.apply(Function.COALESCE, result, Constant.of(0L)) : result);
+        });
+        Relation grouped = new Relation.Aggregate(
+                Relations.extend(global.input(), Map.of(key, Constant.TRUE)), List.of(key), calls);
+        return new AggregateJoin(joinLateral(JoinType.LEFT, left, grouped, Constant.TRUE, guard), values);
+    }
+
+    private static Relation joinLateral(
+            JoinType type, Relation left, Relation subquery, Scalar condition, Scalar guard) {
         Set<Column> outerColumns = Relations.getFreeColumns(subquery);
         outerColumns.retainAll(left.getColumns());
         if (outerColumns.isEmpty()) {
@@ -35,30 +76,48 @@ public final class Decorrelator {
         Relation right = Determinism.inlineCorrelated(subquery, outerColumns);
         CorrelatedRandom random = new CorrelatedRandom(Set.copyOf(outerColumns));
         if (!random.containsCall(right)) {
-            return joinCorrelated(type, left, right, condition, outerColumns);
+            return joinCorrelated(type, left, right, condition, guard, outerColumns);
         }
         KeyedRelation keyed = KeyedRelation.addKeys(left);
         outerColumns.addAll(keyed.keys());
-        return joinCorrelated(type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, outerColumns);
+        return joinCorrelated(
+                type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, guard, outerColumns);
     }
 
     private static Relation joinCorrelated(
-            JoinType type, Relation left, Relation right, Scalar condition, Set<Column> outerColumns) {
+            JoinType type, Relation left, Relation right, Scalar condition, Scalar guard, Set<Column> outerColumns) {
         // Without its correlated conditions, a subquery is also evaluated for rows that no outer row selects.
-        PredicatePullUp.Result pulled = Failures.canFail(right) ? null : new PredicatePullUp(outerColumns).pull(right);
+        boolean canFail = Failures.canFail(right);
+        PredicatePullUp.Result pulled = canFail ? null : new PredicatePullUp(outerColumns).pull(right);
         if (pulled != null) {
             return Relations.join(
                     type, left, pulled.relation(), Scalars.conjoin(Scalars.conjoin(pulled.conjuncts()), condition));
         }
-        Relation source = findDomainSource(left, outerColumns);
-        addParentIds(source, outerColumns);
+        boolean isInner = type == JoinType.INNER;
+        Relation extended = isInner || (type == JoinType.LEFT && condition.equals(Constant.TRUE))
+                ? appendSingleRow(left, right, isInner)
+                : null;
+        if (extended != null) {
+            return Relations.filter(extended, condition);
+        }
+        Set<Column> sourceColumns = Scalars.getColumns(guard);
+        sourceColumns.retainAll(left.getColumns());
+        sourceColumns.addAll(outerColumns);
+        Relation source = findDomainSource(left, sourceColumns, !canFail);
         Relation probe = left;
+        if (countRepeatedOperators(source) > MAXIMUM_EVALUATED_OPERATORS) {
+            probe = new Relation.Shared(left, new Relation.SharedKey());
+            source = probe;
+        } else {
+            addParentIds(source, outerColumns);
+        }
         if (!Determinism.isRepeatable(source)) {
             probe = Determinism.makeRepeatable(left);
             source = probe;
         }
         Map<Column, Column> parameters = Relations.createCopies(outerColumns);
-        Relation domain = Relations.rename(Relations.removeDuplicates(source, List.copyOf(outerColumns)), parameters);
+        Relation domain = Relations.rename(
+                Relations.removeDuplicates(Relations.filter(source, guard), List.copyOf(outerColumns)), parameters);
         Relation joined = Relations.join(
                 type,
                 probe,
@@ -66,6 +125,42 @@ public final class Decorrelator {
                 Scalars.conjoin(Relations.matchCopies(parameters), condition));
         Relations.checkSize(joined);
         return joined;
+    }
+
+    /**
+     * Returns the inner join with a subquery that has no FROM clause or is a global aggregate, which needs no domain; null for
+     * any other subquery, and for one with a filter unless {@code allowsFilter}.
+     */
+    private static @Nullable Relation appendSingleRow(Relation left, Relation right, boolean allowsFilter) {
+        return switch (right) {
+            case Relation.Values values
+            when values.rows().size() == 1 -> {
+                Map<Column, Scalar> constants = new LinkedHashMap<>();
+                values.columns()
+                        .forEach(column ->
+                                constants.put(column, values.rows().getFirst().get(constants.size())));
+                yield Relations.extend(left, constants);
+            }
+            case Relation.Aggregate global
+            when global.keys().isEmpty() && references(global, left.getColumns()) -> {
+                AggregateJoin joined = joinAggregates(left, global, Constant.TRUE);
+                yield Relations.extend(joined.relation(), joined.values());
+            }
+            case Relation.Project(var input, var assignments) -> {
+                Relation extended = appendSingleRow(left, input, allowsFilter);
+                // The columns below a projection stay hidden: they may be those of a WITH query that another input also
+                // reads.
+                Map<Column, Scalar> outputs = Relations.createIdentity(left.getColumns());
+                outputs.putAll(assignments);
+                yield extended == null ? null : Relations.project(extended, outputs);
+            }
+            case Relation.Filter(var input, var condition)
+            when allowsFilter -> {
+                Relation extended = appendSingleRow(left, input, true);
+                yield extended == null ? null : Relations.filter(extended, condition);
+            }
+            default -> null;
+        };
     }
 
     static boolean references(Relation relation, Collection<Column> columns) {
@@ -86,13 +181,41 @@ public final class Decorrelator {
                         Scalars.createPredicate(Function.LESS_OR_EQUAL, rowNumber, Constant.of(sort.getEndRow()))));
     }
 
-    /** Skips the joins of earlier subqueries, which would otherwise double the plan for each further one. */
-    private static Relation findDomainSource(Relation left, Set<Column> outerColumns) {
-        return left instanceof Relation.Join join
-                        && join.type() == JoinType.LEFT
-                        && join.left().getColumns().containsAll(outerColumns)
-                ? findDomainSource(join.left(), outerColumns)
-                : left;
+    /**
+     * Skips the joins of earlier subqueries, which would otherwise double the plan for each further one. With
+     * {@code allowsSuperset}, it also skips operators that remove rows, once they have begun to double it.
+     */
+    private static Relation findDomainSource(Relation left, Set<Column> columns, boolean allowsSuperset) {
+        boolean isSkipped = switch (left) {
+            case Relation.Project project ->
+                columns.stream().allMatch(column -> project.assignments().get(column) == column);
+            case Relation.Filter _ -> allowsSuperset && countRepeatedOperators(left) > MAXIMUM_REPEATED_OPERATORS;
+            case Relation.Join join ->
+                join.left().getColumns().containsAll(columns)
+                        && (join.type() == JoinType.LEFT
+                                || (allowsSuperset
+                                        && join.type() != JoinType.FULL
+                                        && countRepeatedOperators(join) - countRepeatedOperators(join.right())
+                                                > MAXIMUM_REPEATED_OPERATORS));
+            default -> false;
+        };
+        return isSkipped ? findDomainSource(left.getInputs().getFirst(), columns, allowsSuperset) : left;
+    }
+
+    /** Returns the number of evaluations of operators beyond the first of each. */
+    private static int countRepeatedOperators(Relation relation) {
+        return countRepeatedOperators(relation, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private static int countRepeatedOperators(Relation relation, Set<Object> visited) {
+        if (relation instanceof Relation.Shared) {
+            return 0;
+        }
+        int count = visited.add(relation) ? 0 : 1;
+        for (Relation input : relation.getInputs()) {
+            count += countRepeatedOperators(input, visited);
+        }
+        return count;
     }
 
     /** Adds the IDs of the partitioned rows that the columns belong to, which keeps the domain chunk-local. */

@@ -9,19 +9,25 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SEMICOLON;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 
-import java.io.StringReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.parser.impl.SimpleCharStream;
 import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
 import org.apache.calcite.sql.parser.impl.Token;
 import org.apache.calcite.sql.parser.impl.TokenMgrError;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 
 /**
@@ -37,7 +43,7 @@ public final class QueryText {
     public QueryText(String sql) {
         QueryLimits.LENGTH.check(sql.length());
         // The lexer needs a line end after "--".
-        SimpleCharStream characters = new SimpleCharStream(new StringReader(sql + "\n"), 1, 1, sql.length() + 2);
+        SlashDetector characters = new SlashDetector(sql + "\n");
         try {
             readTokens(new SqlParserImplTokenManager(characters, DQID));
         } catch (TokenMgrError _) {
@@ -46,6 +52,7 @@ public final class QueryText {
                     characters.getBeginColumn(),
                     "syntax error: invalid character or unterminated comment");
         }
+        characters.checkNoDoubleSlash();
     }
 
     /** Returns the value of a numeric literal of the syntax tree. */
@@ -154,5 +161,43 @@ public final class QueryText {
 
     private static boolean isNumber(Token token) {
         return token.kind == UNSIGNED_INTEGER_LITERAL || token.kind == APPROX_NUMERIC_LITERAL;
+    }
+
+    /** Returns a string that is equal for two subqueries only if their tokens are, apart from the letter case of words. */
+    public String createSubqueryKey(SqlNode subquery) {
+        IntSummaryStatistics positions = new IntSummaryStatistics();
+        collectPositions(subquery, positions);
+        // The positions may include enclosing parentheses, and may omit trailing tokens.
+        int first = positions.getMin();
+        int last = positions.getMax();
+        while (getToken(first).kind == LPAREN) {
+            first++;
+        }
+        while (getToken(last).kind == RPAREN) {
+            last--;
+        }
+        StringBuilder key = new StringBuilder();
+        int depth = 0;
+        for (int number = first; number < tokens.size() && (depth >= 0 || number <= last); number++) {
+            Token token = getToken(number);
+            depth += token.kind == LPAREN ? 1 : token.kind == RPAREN ? -1 : 0;
+            key.append(token.image.length())
+                    .append(':')
+                    .append(
+                            Keywords.isWord(token) || token.kind == IDENTIFIER
+                                    ? token.image.toLowerCase(Locale.ROOT)
+                                    : token.image);
+        }
+        return key.toString();
+    }
+
+    private static void collectPositions(@Nullable SqlNode node, IntSummaryStatistics positions) {
+        if (node != null && node.getParserPosition().getColumnNum() > 0) {
+            positions.accept(node.getParserPosition().getColumnNum());
+        }
+        List<SqlNode> children = node instanceof SqlCall call
+                ? call.getOperandList()
+                : node instanceof SqlNodeList list ? list : List.of();
+        children.forEach(child -> collectPositions(child, positions));
     }
 }

@@ -110,6 +110,7 @@ final class TokenAdapter {
             case CARET ->
                 throw SqlErrors.create(token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
             case RPAREN -> owners.poll();
+            case IDENTIFIER -> ForeignSyntax.checkIdentifier(input, index);
             case IGNORE, RESPECT -> {
                 // The grammar expects the null treatment after the argument list.
                 if (Keywords.getKind(input, index + 1) == NULLS && Keywords.getKind(input, index + 2) == RPAREN) {

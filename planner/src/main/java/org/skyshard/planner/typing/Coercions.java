@@ -1,5 +1,6 @@
 package org.skyshard.planner.typing;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.plan.Function;
@@ -146,10 +147,16 @@ public final class Coercions {
 
     public static Scalar convertLiteral(Constant text, ValueType type) {
         Scalar converted = Simplifier.simplify(Scalars.cast(text, type));
-        if (!(converted instanceof Constant)) {
+        // CAST rounds a fraction, which would make the literal equal to a different number.
+        if (!(converted instanceof Constant constant) || (Types.isInteger(type) && hasFraction(text, constant))) {
             throw new InvalidCallException("'" + text.value() + "' is not a valid " + type);
         }
         return converted;
+    }
+
+    private static boolean hasFraction(Constant text, Constant integer) {
+        return text.value() instanceof String digits
+                && new BigDecimal(digits.strip()).compareTo(new BigDecimal(String.valueOf(integer.value()))) != 0;
     }
 
     private static ValueType toInteger(ValueType type) {

@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
@@ -68,12 +69,45 @@ public final class Intervals {
 
     /** Returns the interval of a number of days, without rounding if the number came from {@link Interval#toDays}. */
     static Interval fromDays(Scalar days) {
-        Call quotient = Scalars.matchCall(days, Function.DIVIDE);
-        Scalar micros = quotient != null && quotient.getArgument(1).equals(MICROS_PER_DAY)
-                ? Scalars.removeWideningCasts(quotient.getArgument(0))
-                : days;
+        Scalar dividend = findMicros(days);
+        Scalar micros = dividend == null ? days : Scalars.removeWideningCasts(dividend);
         return new Interval(
-                ZERO, micros != days && micros.type() == ValueType.BIGINT ? micros : toMicros(days, CalendarUnit.DAY));
+                ZERO,
+                dividend != null && micros.type() == ValueType.BIGINT ? micros : toMicros(days, CalendarUnit.DAY));
+    }
+
+    /**
+     * Returns {@code arithmetic} with the division by the length of a day last, if it adds or scales durations. Equal durations
+     * then round alike: {@code 5 * (1 / 24.0)} is less than {@code 5 / 24.0}.
+     */
+    public static Scalar reorderDurations(Scalar arithmetic) {
+        if (!(arithmetic instanceof Call call) || call.arguments().size() != 2) {
+            return arithmetic;
+        }
+        Scalar first = findMicros(call.getArgument(0));
+        Scalar second = findMicros(call.getArgument(1));
+        boolean isDuration = switch (call.function()) {
+            case ADD, SUBTRACT, MOD -> first != null && second != null;
+            case MULTIPLY -> (first == null) != (second == null);
+            case DIVIDE -> first != null;
+            default -> false;
+        };
+        if (!isDuration) {
+            return arithmetic;
+        }
+        Scalar result = Scalars.apply(
+                call.function(),
+                first == null ? call.getArgument(0) : first,
+                second == null ? call.getArgument(1) : second);
+        return call.function() == Function.DIVIDE && second != null
+                ? result
+                : Scalars.apply(Function.DIVIDE, result, MICROS_PER_DAY);
+    }
+
+    /** Returns the DOUBLE microseconds of a duration that came from {@link Interval#toDays}; null for any other number. */
+    private static @Nullable Scalar findMicros(Scalar days) {
+        Call quotient = Scalars.matchCall(days, Function.DIVIDE);
+        return quotient != null && quotient.getArgument(1).equals(MICROS_PER_DAY) ? quotient.getArgument(0) : null;
     }
 
     /** Binds + or - with at least one TIMESTAMP operand. */

@@ -1,0 +1,120 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.plan.ValueType;
+import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Types;
+
+/** Derives the unit and the coordinate system of a column that is renamed, computed, or merged from several others. */
+final class FieldAnnotations {
+    /** Matches every name that can imply a coordinate system, so that few columns search for their other coordinate. */
+    private static final Pattern COORDINATE_NAME =
+            Pattern.compile("(?i)(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
+
+    private FieldAnnotations() {}
+
+    /** Returns {@code field} with a new name, and with the UCD that its old name implied among {@code tableFields}. */
+    static Field renameField(Field field, String name, List<Field> tableFields) {
+        Field renamed = field.withName(name);
+        return name.equalsIgnoreCase(field.getName()) || !field.schema().ucd().isEmpty()
+                ? renamed
+                : renamed.withAnnotations(
+                        field.schema().unit(),
+                        findCoordinateUcd(field, tableFields),
+                        field.schema().description(),
+                        field.position());
+    }
+
+    /** Returns a field for a computed longitude or latitude in {@code frame}. */
+    static Field createCoordinate(SkyFrame frame, boolean isLongitude) {
+        return Field.create("", new Column(ValueType.DOUBLE))
+                .withAnnotations("deg", getUcd(frame, isLongitude), "", Field.Position.OTHER);
+    }
+
+    /**
+     * Returns {@code result} with only the annotations that hold for all its sources.
+     *
+     * @param tables for each source, the fields of its table
+     */
+    static Field mergeFields(Field result, List<Field> sources, List<List<Field>> tables) {
+        List<Field> typed = new ArrayList<>();
+        Set<String> coordinateUcds = new HashSet<>();
+        for (int index = 0; index < sources.size(); index++) {
+            if (sources.get(index).column().type() != Types.NULL) {
+                typed.add(sources.get(index));
+                coordinateUcds.add(findCoordinateUcd(sources.get(index), tables.get(index)));
+            }
+        }
+        coordinateUcds.remove("");
+        String ucd = findCommonText(typed, ColumnSchema::ucd);
+        boolean keepsName = typed.stream()
+                .allMatch(source -> source.getName().equalsIgnoreCase(result.getName())
+                        && source.schema().ucd().isEmpty());
+        if (ucd.isEmpty() && coordinateUcds.size() == 1 && !keepsName) {
+            // Coordinates without a system adopt the implied one, as the arguments of a function do.
+            ucd = coordinateUcds.iterator().next();
+        }
+        Field.Position position = Field.Position.OTHER;
+        if (coordinateUcds.size() > 1 || typed.stream().anyMatch(source -> source.position() == Field.Position.MIXED)) {
+            position = Field.Position.MIXED;
+        } else if (typed.stream().map(Field::position).distinct().count() == 1) {
+            position = typed.getFirst().position();
+        }
+        return result.withAnnotations(
+                findCommonText(typed, ColumnSchema::unit),
+                ucd,
+                findCommonText(typed, ColumnSchema::description),
+                position);
+    }
+
+    private static String findCommonText(List<Field> fields, Function<ColumnSchema, String> annotation) {
+        List<String> texts =
+                fields.stream().map(Field::schema).map(annotation).distinct().toList();
+        return texts.size() == 1 ? texts.getFirst() : "";
+    }
+
+    /** Returns the UCD of the coordinate that {@code field} is, alone or with another of {@code tableFields}; empty if it is none. */
+    private static String findCoordinateUcd(Field field, List<Field> tableFields) {
+        if (field.storedPosition()) {
+            return getUcd(SkyFrame.ICRS, field.position() == Field.Position.STORED_RA);
+        }
+        String ucd = field.schema().ucd().toLowerCase(Locale.ROOT);
+        for (SkyFrame frame : List.of(SkyFrame.ICRS, SkyFrame.GALACTIC, SkyFrame.ECLIPTIC)) {
+            for (boolean isLongitude : List.of(true, false)) {
+                if (ucd.startsWith(getUcd(frame, isLongitude))) {
+                    return getUcd(frame, isLongitude);
+                }
+            }
+        }
+        if (field.position() == Field.Position.MIXED
+                || !COORDINATE_NAME.matcher(field.getName()).matches()) {
+            return "";
+        }
+        for (Field other : tableFields) {
+            SkyFrame asLongitude = CoordinateSystem.findFrameByNames(field.getName(), other.getName());
+            SkyFrame frame = asLongitude != null
+                    ? asLongitude
+                    : CoordinateSystem.findFrameByNames(other.getName(), field.getName());
+            if (frame != null) {
+                return getUcd(frame, asLongitude != null);
+            }
+        }
+        return "";
+    }
+
+    private static String getUcd(SkyFrame frame, boolean isLongitude) {
+        return switch (frame) {
+            case ICRS, FK5 -> isLongitude ? "pos.eq.ra" : "pos.eq.dec";
+            case GALACTIC -> isLongitude ? "pos.galactic.lon" : "pos.galactic.lat";
+            case ECLIPTIC -> isLongitude ? "pos.ecliptic.lon" : "pos.ecliptic.lat";
+        };
+    }
+}
