@@ -1,9 +1,12 @@
 package org.skyshard.cluster;
 
+import com.google.common.collect.ImmutableMap;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
@@ -13,8 +16,10 @@ import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.DrainRequest;
 import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
+import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.rpc.GrpcChannels;
@@ -57,13 +62,19 @@ public final class ClusterAdministration implements AutoCloseable {
         new CatalogStore(metadata).setDraining(workerId, draining);
     }
 
-    /** Returns the number of jobs with files on a draining worker, or nothing until every coordinator has counted its share. */
-    public OptionalInt countJobsOnWorker(String workerId) {
-        List<NodeInfo> coordinators = membership.getCoordinators();
-        List<DrainProgress> shares = Concurrency.mapInParallel(coordinators, coordinator -> {
+    /** Returns whether {@code workerId} has ever registered as a worker, or holds files of a job. */
+    public boolean isKnownWorker(String workerId) {
+        return KnownWorkers.mapAbsentWorkers(metadata, List.of()).containsKey(workerId)
+                || fetchJobReplication().values().stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(share -> share.getIneligibleHolderIdsList().contains(workerId));
+    }
+
+    /** Returns the sum of the coordinators' counts for a draining worker, or nothing until each has counted its share. */
+    public Optional<DrainProgress> fetchDrainProgress(String workerId) {
+        List<DrainProgress> shares = Concurrency.mapInParallel(membership.getCoordinators(), coordinator -> {
             try {
-                return DrainServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
-                        .withDeadlineAfter(Duration.ofSeconds(5))
+                return createDrainStub(coordinator)
                         .getDrainProgress(
                                 DrainRequest.newBuilder().setWorkerId(workerId).build());
             } catch (StatusRuntimeException _) {
@@ -71,9 +82,41 @@ public final class ClusterAdministration implements AutoCloseable {
             }
         });
         return !shares.isEmpty() && shares.stream().allMatch(share -> share.getCoordinatorCount() == shares.size())
-                ? OptionalInt.of(
-                        shares.stream().mapToInt(DrainProgress::getJobCount).sum())
-                : OptionalInt.empty();
+                ? Optional.of(DrainProgress.newBuilder()
+                        .setCoordinatorCount(shares.size())
+                        .setJobCount(shares.stream()
+                                .mapToInt(DrainProgress::getJobCount)
+                                .sum())
+                        .setLostJobCount(shares.stream()
+                                .mapToInt(DrainProgress::getLostJobCount)
+                                .sum())
+                        .build())
+                : Optional.empty();
+    }
+
+    /**
+     * Returns the report on each coordinator's share of the jobs, by coordinator ID. A coordinator of an earlier version has
+     * none, and that of a coordinator that does not answer is incomplete.
+     */
+    public Map<String, Optional<JobReplication>> fetchJobReplication() {
+        return ImmutableMap.copyOf(Concurrency.mapInParallel(
+                membership.getCoordinators(),
+                coordinator -> Map.entry(coordinator.id(), fetchJobReplication(coordinator))));
+    }
+
+    private Optional<JobReplication> fetchJobReplication(NodeInfo coordinator) {
+        try {
+            return Optional.of(createDrainStub(coordinator).getJobReplication(EmptyMessage.getDefaultInstance()));
+        } catch (StatusRuntimeException failure) {
+            return failure.getStatus().getCode() == Status.Code.UNIMPLEMENTED
+                    ? Optional.empty()
+                    : Optional.of(JobReplication.getDefaultInstance());
+        }
+    }
+
+    private DrainServiceGrpc.DrainServiceBlockingStub createDrainStub(NodeInfo coordinator) {
+        return DrainServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
+                .withDeadlineAfter(Duration.ofSeconds(20));
     }
 
     @Override

@@ -56,11 +56,27 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public ClusterRuntime startNode(String id, Map<String, String> settingOverrides) {
+        return startNode(id, id, settingOverrides);
+    }
+
+    public ClusterRuntime startNode(String id, String failureDomain, Map<String, String> settingOverrides) {
         Map<String, String> values = new HashMap<>(settings.values());
         values.putAll(settingOverrides);
         NodeRole role = id.startsWith("worker") ? NodeRole.WORKER : NodeRole.COORDINATOR;
-        ClusterRuntime node = new ClusterRuntime(NodeConfiguration.createLocal(
-                id, role, directory.resolve(id), metadataAddresses, new Settings(values)));
+        ClusterRuntime node = new ClusterRuntime(new NodeConfiguration(
+                id,
+                role,
+                directory.resolve(id),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                0,
+                metadataAddresses,
+                failureDomain,
+                2,
+                256L << 20,
+                null,
+                new Settings(values)));
         node.registerNode();
         nodes.put(id, node);
         awaitMembership(id, Optional.of(node.getLocalNode()));

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
-import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.api.JobService;
@@ -57,7 +56,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 runtime.getConfiguration(),
                 runtime.getMembership(),
                 health,
-                () -> NodeRegistration.countKnownFailureDomains(runtime.getMetadataStore()));
+                () -> runtime.getReleaseCatalog().createReplicaPolicy().countMinimumDomains(2));
         PartialLeases leases = new PartialLeases(health);
         AttachedTables attachedTables = new AttachedTables();
         AdmissionQueue admission = createAdmissionQueue(runtime);

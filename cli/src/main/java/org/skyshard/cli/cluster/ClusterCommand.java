@@ -1,16 +1,18 @@
 package org.skyshard.cli.cluster;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.terminal.Terminal;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.WorkerReplication;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description = "Start, inspect and stop a local cluster; check and drain workers.",
         subcommands = {StartCommand.class, HealthCommand.class})
 public final class ClusterCommand {
-    private static final int MAXIMUM_IDLE_JOB_POLLS = 600;
+    private static final Duration IDLE_JOB_TIMEOUT = Duration.ofMinutes(5);
     private static final int MAXIMUM_IDLE_UNIT_POLLS = 30;
 
     /** Each report makes every worker check the sizes of its files. */
@@ -91,7 +93,7 @@ public final class ClusterCommand {
             @Option(names = "--no-wait", description = "Return as soon as the move has been requested.") boolean noWait)
             throws IOException {
         try (ClusterAdministration administration = address.openAdministration()) {
-            findWorker(administration.fetchReplicationReport(), workerId);
+            checkWorkerId(administration, workerId);
             administration.setDraining(workerId, true);
             if (!noWait) {
                 awaitUnitMoves(administration, workerId);
@@ -107,7 +109,7 @@ public final class ClusterCommand {
             @Parameters(paramLabel = "WORKER", description = "The worker's ID.") String workerId)
             throws IOException {
         try (ClusterAdministration administration = address.openAdministration()) {
-            findWorker(administration.fetchReplicationReport(), workerId);
+            checkWorkerId(administration, workerId);
             administration.setDraining(workerId, false);
         }
     }
@@ -124,25 +126,44 @@ public final class ClusterCommand {
                 node.getLogFile().toString());
     }
 
-    private static WorkerReplication findWorker(ReplicationReport report, String workerId) {
-        return report.getWorkersList().stream()
-                .filter(worker -> worker.getId().equals(workerId))
-                .findFirst()
-                .orElseThrow(() -> new SkyshardException(ErrorCode.NOT_FOUND, "the cluster has no worker " + workerId));
+    private static void checkWorkerId(ClusterAdministration administration, String workerId) {
+        if (findWorker(administration.fetchReplicationReport(), workerId).isEmpty()
+                && !administration.isKnownWorker(workerId)) {
+            throw new SkyshardException(ErrorCode.NOT_FOUND, "the cluster has no worker " + workerId);
+        }
     }
 
-    /** Requires two successive counts of 0, because a job may have chosen the worker just before the drain began. */
+    private static Optional<WorkerReplication> findWorker(ReplicationReport report, String workerId) {
+        return report.getWorkersList().stream()
+                .filter(worker -> worker.getId().equals(workerId))
+                .findFirst();
+    }
+
+    /**
+     * Requires two successive counts of 0. After the first, no write that has chosen the worker is pending; the second
+     * includes the records that those writes have committed, whichever coordinator maintains them.
+     */
     private static void awaitJobMoves(ClusterAdministration administration, String workerId) {
         int lastJobCount = -1;
-        for (int idlePollCount = 0; idlePollCount < MAXIMUM_IDLE_JOB_POLLS; idlePollCount++) {
-            OptionalInt jobCount = administration.countJobsOnWorker(workerId);
-            if (jobCount.isPresent()) {
-                if (jobCount.getAsInt() == 0 && lastJobCount == 0) {
+        Stopwatch idleTime = Stopwatch.createStarted();
+        while (idleTime.elapsed().compareTo(IDLE_JOB_TIMEOUT) < 0) {
+            DrainProgress progress = administration.fetchDrainProgress(workerId).orElse(null);
+            if (progress != null) {
+                if (progress.getJobCount() == 0 && lastJobCount == 0) {
                     Terminal.showProgress("");
+                    if (progress.getLostJobCount() > 0) {
+                        throw new SkyshardException(
+                                ErrorCode.CONFLICT,
+                                workerId + " is down, and may have the only replica of files of "
+                                        + progress.getLostJobCount()
+                                        + " jobs or personal tables; everything else has moved. Start it and repeat the command, or those files are lost");
+                    }
                     return;
                 }
-                idlePollCount = jobCount.getAsInt() == lastJobCount ? idlePollCount : 0;
-                lastJobCount = jobCount.getAsInt();
+                if (progress.getJobCount() != lastJobCount) {
+                    idleTime.reset().start();
+                }
+                lastJobCount = progress.getJobCount();
                 Terminal.showProgress(lastJobCount + " jobs remain");
             }
             Concurrency.sleepFor(Duration.ofMillis(500));
@@ -153,6 +174,16 @@ public final class ClusterCommand {
                         + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
     }
 
+    /** Replicated tables are not units, so a new worker may have all its units and still lack them. */
+    private static boolean hasOtherReplicatedTables(ReplicationReport report) {
+        return report.getReleasesCount() == 0
+                || report.getWorkersList().stream()
+                        .anyMatch(worker -> worker.getLive()
+                                && !worker.getDraining()
+                                && !worker.getUnresponsive()
+                                && !worker.getLacksReplicatedTables());
+    }
+
     /** A unit that has moved still counts while one of its assigned replicas is not verified. */
     private static void awaitUnitMoves(ClusterAdministration administration, String workerId) {
         ReplicationReport previous = ReplicationReport.getDefaultInstance();
@@ -161,9 +192,13 @@ public final class ClusterCommand {
             Concurrency.sleepFor(
                     Duration.ofMillis(Math.max(1000, POLL_MILLIS_PER_WORKER * previous.getWorkersCount())));
             ReplicationReport report = administration.fetchReplicationReport();
-            WorkerReplication worker = findWorker(report, workerId);
+            WorkerReplication worker = findWorker(report, workerId).orElse(WorkerReplication.getDefaultInstance());
             int unitCount = worker.getUnitCount() + worker.getRequiredSurplusCount();
-            if (unitCount == 0 && !worker.getUnresponsive()) {
+            // A report that knows of the drain includes every release that was staged before it.
+            if (unitCount == 0
+                    && worker.getDraining()
+                    && !worker.getUnresponsive()
+                    && hasOtherReplicatedTables(report)) {
                 Terminal.showProgress("");
                 return;
             }

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "health",
         description =
-                "Report the verified replicas by release and worker. Fails if a replica is missing, damaged or on a worker that is down.")
+                "Report the verified replicas of releases, results and personal tables. Fails if one is missing, damaged or on a worker that is down or draining.")
 final class HealthCommand implements Callable<Integer> {
     private static final int MAXIMUM_LISTED_UNITS = 100;
 
@@ -37,16 +37,25 @@ final class HealthCommand implements Callable<Integer> {
             description = "List every affected chunk, instead of the first " + MAXIMUM_LISTED_UNITS + " of each line.")
     private boolean listsAllChunks;
 
+    @Option(
+            names = "--ignore-lost",
+            description = "Do not fail for results and personal tables of which no replica is left.")
+    private boolean ignoresLostJobs;
+
     @Override
     public Integer call() throws IOException {
         ReplicationReport report;
+        JobHealth jobs;
         try (ClusterAdministration administration = address.openAdministration()) {
             report = administration.fetchReplicationReport();
+            jobs = new JobHealth(administration.fetchJobReplication());
         }
         printReleases(report);
         printWorkers(report);
         report.getReleasesList().forEach(this::printDegradedUnits);
+        jobs.printSummary();
         List<String> problems = listProblems(report);
+        problems.addAll(jobs.listProblems(ignoresLostJobs));
         if (!problems.isEmpty()) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
         }
@@ -142,6 +151,9 @@ final class HealthCommand implements Callable<Integer> {
             if (release.getUnavailableUnitCount() > 0) {
                 problems.add("release " + release.getName() + " has " + release.getUnavailableUnitCount()
                         + " unavailable chunks");
+            } else if (release.getUnsafeUnitCount() > 0) {
+                problems.add("release " + release.getName() + " has " + release.getUnsafeUnitCount()
+                        + " chunks in too few failure domains, not counting draining workers");
             }
         }
         return problems;

@@ -9,8 +9,8 @@ import org.skyshard.cluster.concurrent.Subscription;
  * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.
  *
  * <p>A write returns once the file is fsynced in {@code replicaCount} failure domains, or in all that have a usable
- * worker if there are fewer. If the cluster has ever had two failure domains, a write with {@code replicaCount >= 2}
- * that reaches only one fails with UNAVAILABLE.
+ * worker if there are fewer. If the cluster has two failure domains, a write with {@code replicaCount >= 2}
+ * that reaches only one fails with UNAVAILABLE. So does a write that reaches only draining workers.
  */
 public interface ReplicatedFiles {
     /** Writes a file that may use the disks' reserves, such as a checkpoint. */
@@ -34,8 +34,11 @@ public interface ReplicatedFiles {
     /** As {@link #openFile}, for the bytes at {@code offset} whose size and checksum {@code range} gives. */
     InputStream openRange(FileReference range, long offset);
 
-    /** Returns false if {@link #repairFile} could only replace a replica of the right size. Reads no contents. */
-    boolean needsRepair(FileReference reference, int replicaCount);
+    /**
+     * Checks the replicas, and repairs them as far as possible. Unless {@code verifyChecksums} is set, it reads contents only
+     * if a replica must be added or replaced.
+     */
+    RepairOutcome maintainFile(FileReference reference, int replicaCount, boolean verifyChecksums);
 
     /**
      * Checksums one replica at the lowest disk priority and returns whether it is intact. Reports damage to the listeners,

@@ -55,6 +55,7 @@ public final class MovePlanner {
         repairing = rebalancer.replaceMissingReplicas(failedIds)
                 || inputs.receivers().keySet().stream().anyMatch(worker -> failedIds.contains(worker.id()));
         rebalancer.addReplicas();
+        rebalancer.separateReplicas();
         if (!repairing && !inputs.rebalancingSuspended()) {
             rebalancer.drainWorkers(inputs.drainingIds());
             underloadedIds = rebalancer.balanceLoad(underloadedIds);

@@ -1,5 +1,7 @@
 package org.skyshard.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -48,7 +51,8 @@ public final class Placement {
     }
 
     /** Creates a placement from the worker IDs of each unit; all lists must have the same, positive size. */
-    public static Placement fromReplicaLists(List<List<String>> replicaLists, int replicationFactor) {
+    public static Placement fromReplicaLists(
+            List<List<String>> replicaLists, Map<String, String> domainsById, int replicationFactor) {
         List<String> workerIds =
                 replicaLists.stream().flatMap(List::stream).distinct().sorted().toList();
         int replicaCount = replicaLists.isEmpty() ? 1 : replicaLists.getFirst().size();
@@ -59,7 +63,14 @@ public final class Placement {
                 .flatMap(List::stream)
                 .mapToInt(id -> Collections.binarySearch(workerIds, id))
                 .toArray();
-        return new Placement(workerIds, workerIds, replicationFactor, replicaCount, workerIndexes);
+        return new Placement(
+                workerIds,
+                workerIds.stream()
+                        .map(id -> requireNonNull(domainsById.get(id)))
+                        .toList(),
+                replicationFactor,
+                replicaCount,
+                workerIndexes);
     }
 
     /** Creates a placement from indexes into the keys of {@code domainsById}, omitting the workers that hold nothing. */

@@ -113,6 +113,17 @@ final class PlacementRebalancer {
                 Double.POSITIVE_INFINITY);
     }
 
+    /** Moves each replica that shares its failure domain with an earlier one of its unit, as after a worker's change of domain. */
+    void separateReplicas() {
+        reassignSlots(
+                streamMovableSlots()
+                        .filter(slot -> IntStream.range(slot - slot % replicaCount, slot)
+                                .anyMatch(other -> slots[other] != UNASSIGNED
+                                        && failureDomains.get(slots[other]).equals(failureDomains.get(slots[slot]))))
+                        .toArray(),
+                Double.POSITIVE_INFINITY);
+    }
+
     void drainWorkers(Set<String> drainingIds) {
         reassignSlots(streamSlotsOf(drainingIds).toArray(), Double.POSITIVE_INFINITY);
     }

@@ -1,14 +1,11 @@
 package org.skyshard.cluster.registry;
 
-import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
@@ -23,9 +20,6 @@ import org.skyshard.cluster.node.NodeRole;
 public final class NodeRegistration implements Subscription {
     static final String NODES_PATH = "/nodes";
 
-    /** One persistent child for each failure domain that has ever had a worker. */
-    private static final String DOMAINS_PATH = "/cluster/failure-domains";
-
     private final ZooKeeperStore store;
     private final NodeInfo node;
     private final BackgroundTask renewal;
@@ -38,18 +32,13 @@ public final class NodeRegistration implements Subscription {
         this.store = store;
         this.node = node;
         if (node.role() == NodeRole.WORKER) {
-            recordFailureDomain();
+            KnownWorkers.recordWorker(store, node);
         }
         entry = store.createEphemeral(getPath(node.id()), node.toMessage().toByteArray(), _ -> true);
         renewal = new BackgroundTask("registration", Duration.ofSeconds(30), this::renewEntry);
         watch = store.watchSubtree(getPath(node.id()), _ -> renewal.requestRun());
         renewal.start();
         renewal.requestRun();
-    }
-
-    /** Returns the number of failure domains that have ever had a worker. */
-    public static int countKnownFailureDomains(MetadataStore store) {
-        return store.listChildren(DOMAINS_PATH).size();
     }
 
     /** Returns the IDs of all registered nodes with one request. */
@@ -81,16 +70,6 @@ public final class NodeRegistration implements Subscription {
         renewal.close();
         if (store.isConnected()) {
             entry.close();
-        }
-    }
-
-    private void recordFailureDomain() {
-        String path = DOMAINS_PATH + "/"
-                + Hashing.farmHashFingerprint64().hashString(node.failureDomain(), StandardCharsets.UTF_8);
-        try {
-            store.commit(new MetadataOperation.Create(path, node.failureDomain().getBytes(StandardCharsets.UTF_8)));
-        } catch (CommitConflictException _) {
-            // The domain is known already.
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +19,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.QuorumFlags;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicationReport;
@@ -176,6 +178,16 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         return services.membership().getWorkers().stream()
                 .filter(worker -> !isDraining(worker.id()))
                 .toList();
+    }
+
+    @Override
+    public Set<String> getDrainingWorkerIds() {
+        return Set.copyOf(lease.getSnapshot().catalog().getDrainingWorkerIdsList());
+    }
+
+    @Override
+    public ReplicaPolicy createReplicaPolicy() {
+        return new ReplicaPolicy(services.membership().getWorkers(), this::isDraining, services.metadata());
     }
 
     @Override

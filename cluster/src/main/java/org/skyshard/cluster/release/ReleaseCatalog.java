@@ -3,10 +3,12 @@ package org.skyshard.cluster.release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -49,6 +51,12 @@ public interface ReleaseCatalog {
 
     /** Returns the live workers that new releases are placed on, which excludes draining workers. */
     List<NodeInfo> getPlacementWorkers();
+
+    /** Returns the workers that are draining or drained, live or not. */
+    Set<String> getDrainingWorkerIds();
+
+    /** Returns the policy for the workers that are live and draining now. */
+    ReplicaPolicy createReplicaPolicy();
 
     /**
      * Reserves a name in the state LOADING. Returns {@code proposed}, or the stored record if the name is LOADING

@@ -13,6 +13,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.VerifyReplicasResponse;
@@ -125,15 +126,7 @@ final class ReleaseStager {
                     .flatMap(response -> response.getUnrepairedList().stream())
                     .toList();
             if (problems.isEmpty()) {
-                store.updateCatalog(snapshot -> isStaged(snapshot, manifest)
-                        ? List.of()
-                        : List.of(
-                                snapshot.createUpdate(snapshot.putRelease(release)),
-                                new MetadataOperation.Delete(
-                                        CatalogStore.getLoadPath(release.getDirectory()),
-                                        MetadataOperation.ANY_VERSION),
-                                new MetadataOperation.Create(
-                                        CatalogStore.getPinsPath(manifest.getHash()), new byte[0])));
+                commitRelease(release, manifest, placement);
                 return;
             }
             Concurrency.sleepFor(Duration.ofMillis(500));
@@ -144,6 +137,40 @@ final class ReleaseStager {
                         : ErrorCode.UNAVAILABLE,
                 "release " + manifest.getName() + " is not durable on all replicas: "
                         + String.join("; ", problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
+    }
+
+    /** The placement is checked against the catalog version that the commit replaces, so no drain or move can intervene. */
+    private void commitRelease(ReleaseRecord release, ReleaseManifest manifest, Placement placement) {
+        DependentReplicas dependentReplicas = new DependentReplicas(services, manifest, placement);
+        store.updateCatalog(snapshot -> {
+            if (isStaged(snapshot, manifest)) {
+                return List.of();
+            }
+            snapshot.findByHash(manifest.getParentHash())
+                    .ifPresentOrElse(
+                            parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent)),
+                            () -> checkPlacement(snapshot, placement));
+            return List.of(
+                    snapshot.createUpdate(snapshot.putRelease(release)),
+                    new MetadataOperation.Delete(
+                            CatalogStore.getLoadPath(release.getDirectory()), MetadataOperation.ANY_VERSION),
+                    new MetadataOperation.Create(CatalogStore.getPinsPath(manifest.getHash()), new byte[0]));
+        });
+    }
+
+    private void checkPlacement(CatalogSnapshot snapshot, Placement placement) {
+        ReplicaPolicy policy = new ReplicaPolicy(
+                services.membership().getWorkers(),
+                Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains,
+                services.metadata());
+        for (int unit = 0; unit < placement.getUnitCount(); unit++) {
+            if (policy.countDomains(placement.getReplicas(unit)) < placement.getReplicaCount()) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the workers " + placement.getReplicas(unit) + " of unit " + unit
+                                + " include one that is draining or down, or two in one failure domain");
+            }
+        }
     }
 
     List<String> verifyRelease(String name) {

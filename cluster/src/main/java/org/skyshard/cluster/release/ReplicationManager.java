@@ -116,6 +116,7 @@ final class ReplicationManager {
                                 .anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
                 ReplicaIndex index = poll.getIndex(release);
                 ReplicaMoves moves = maintainRelease(
+                        snapshot,
                         release,
                         plan,
                         new MovePlanner.Inputs(
@@ -134,7 +135,8 @@ final class ReplicationManager {
     }
 
     /** Returns the moves that are published afterwards. */
-    private ReplicaMoves maintainRelease(ReleaseRecord release, ReleasePlan plan, MovePlanner.Inputs inputs) {
+    private ReplicaMoves maintainRelease(
+            CatalogSnapshot snapshot, ReleaseRecord release, ReleasePlan plan, MovePlanner.Inputs inputs) {
         ReplicaMoves published = catalogFiles.loadMoves(release);
         long nowNanos = System.nanoTime();
         List<Object> comparedInputs = List.of(
@@ -155,7 +157,7 @@ final class ReplicationManager {
         if (!needsCommit || (!hasNewFailure && nowNanos - plan.nextCommitNanos < 0)) {
             return published;
         }
-        publishMoves(release, published, planned);
+        publishMoves(release, listDependentHashes(snapshot, release), published, planned);
         if (!planned.target().equals(published.target())) {
             LOG.info(
                     "release {} has {} units to move; workers with missing replicas: {}",
@@ -173,8 +175,15 @@ final class ReplicationManager {
         return planned;
     }
 
-    /** Changes the catalog only if the release still has the placements of {@code expected}. */
-    private void publishMoves(ReleaseRecord expected, ReplicaMoves published, ReplicaMoves planned) {
+    private static List<String> listDependentHashes(CatalogSnapshot snapshot, ReleaseRecord release) {
+        return snapshot.listDependents(release).stream()
+                .map(ReleaseRecord::getManifestHash)
+                .toList();
+    }
+
+    /** Changes the catalog only if the release still has the placements of {@code expected}, and no new dependent catalog. */
+    private void publishMoves(
+            ReleaseRecord expected, List<String> dependentHashes, ReplicaMoves published, ReplicaMoves planned) {
         String directory = expected.getDirectory();
         ReleaseRecord.Builder changed = expected.toBuilder();
         if (planned.isEmpty()) {
@@ -190,7 +199,8 @@ final class ReplicationManager {
         }
         store.updateCatalog(snapshot -> snapshot
                 .findByHash(expected.getManifestHash())
-                .filter(release -> CatalogSnapshot.haveSamePlacements(release, expected))
+                .filter(release -> CatalogSnapshot.haveSamePlacements(release, expected)
+                        && dependentHashes.containsAll(listDependentHashes(snapshot, release)))
                 .map(release -> snapshot.createUpdate(
                         snapshot.putRelease(changed.setState(release.getState()).build())))
                 .stream()

@@ -4,15 +4,19 @@ import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaIndex;
 import org.skyshard.cluster.placement.ReplicaMoves;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -26,6 +30,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 /** Counts the verified replicas of each unit, for operators and metrics. Thread-safe. */
 final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServiceImplBase {
     private final Membership membership;
+    private final MetadataStore metadata;
     private final CatalogFiles catalogFiles;
     private final ReplicaMonitor monitor;
     private final Supplier<CatalogSnapshot> snapshots;
@@ -38,6 +43,7 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
             ReplicaMonitor monitor,
             Supplier<CatalogSnapshot> snapshots) {
         membership = services.membership();
+        metadata = services.metadata();
         this.catalogFiles = catalogFiles;
         this.monitor = monitor;
         this.snapshots = snapshots;
@@ -56,8 +62,29 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
     public void getReplicationReport(EmptyMessage request, StreamObserver<ReplicationReport> observer) {
         RpcErrors.sendResponse(observer, () -> {
             ReplicaMonitor.PollResult poll = monitor.refreshWorkers();
-            return updateReport(snapshots.get(), poll);
+            CatalogSnapshot snapshot = snapshots.get();
+            return addUnsafeCounts(updateReport(snapshot, poll), snapshot, poll);
         });
+    }
+
+    private ReplicationReport addUnsafeCounts(
+            ReplicationReport report, CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
+        ReplicaPolicy policy = new ReplicaPolicy(
+                membership.getWorkers(), Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains, metadata);
+        ReplicationReport.Builder result = report.toBuilder();
+        for (ReleaseReplication.Builder replication : result.getReleasesBuilderList()) {
+            ReleaseRecord release = snapshot.getByName(replication.getName());
+            Placement placement = catalogFiles.loadPlacement(release.getPlacement());
+            ReplicaIndex index = poll.getIndex(release);
+            replication.setUnsafeUnitCount((int) IntStream.range(0, placement.getUnitCount())
+                    .filter(unit -> !policy.isSafe(
+                            placement.getReplicas(unit).stream()
+                                    .filter(id -> index.hasReplica(unit, id))
+                                    .toList(),
+                            placement.getReplicationFactor()))
+                    .count());
+        }
+        return result.build();
     }
 
     ReplicationReport getLastReport() {

@@ -2,6 +2,7 @@ package org.skyshard.cluster.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,17 +26,18 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.RepairOutcome;
+import org.skyshard.cluster.file.ReplicaState;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.ReadFileRequest;
-import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -49,6 +50,13 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     /** Longer than a dead worker stays registered, so that a write outlasts its failure. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The answers of a file's holders. A holder that is down or does not answer is in neither collection. */
+    private record Inspection(List<NodeInfo> intactHolders, Set<String> damagedIds) {
+        List<String> listIntactIds() {
+            return intactHolders.stream().map(NodeInfo::id).toList();
+        }
+    }
 
     private final GrpcRemoteFiles remoteFiles;
     private final Membership membership;
@@ -92,7 +100,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     public FileReference replicateFile(FileInfo file, String holderId, int replicaCount) {
         List<NodeInfo> holders = findLiveNodes(List.of(holderId));
         // Each copy is verified against the checksum, which the holder has just computed.
-        return restoreReplicas(new FileReference(file, List.of(holderId)), holders, replicaCount, IoClass.RESULT);
+        return copyReplicas(new FileReference(file, List.of(holderId)), holders, replicaCount, IoClass.RESULT);
     }
 
     @Override
@@ -117,18 +125,60 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     }
 
     @Override
-    public boolean needsRepair(FileReference reference, int replicaCount) {
-        List<NodeInfo> holders = findLiveNodes(reference.holderIds());
-        Set<String> domains = holders.stream().map(NodeInfo::failureDomain).collect(Collectors.toSet());
-        boolean holdersWouldChange = domains.size() >= replicaCount
-                ? holders.size() < reference.holderIds().size()
-                : membership.getWorkers().stream()
-                        .filter(createEligibilityFilter())
-                        .anyMatch(worker -> !domains.contains(worker.failureDomain()));
-        return holdersWouldChange
-                || holders.size() < Math.min(2, reference.holderIds().size())
-                || reference.holderIds().stream().anyMatch(isDraining)
-                || selectIntact(holders, reference.file(), false).size() < holders.size();
+    public RepairOutcome maintainFile(FileReference reference, int replicaCount, boolean verifyChecksums) {
+        if (!verifyChecksums) {
+            Inspection sizes = inspectReplicas(reference, false);
+            if (sizes.damagedIds().isEmpty() && !canImproveHolders(reference, sizes.listIntactIds(), replicaCount)) {
+                return describeOutcome(reference, sizes, replicaCount);
+            }
+        }
+        Inspection inspection = inspectReplicas(reference, true);
+        try {
+            return restoreReplicas(reference, inspection, replicaCount);
+        } catch (SkyshardException failure) {
+            if (!failure.getCode().isRetryable()) {
+                throw failure;
+            }
+            LOG.debug("cannot repair {}: {}", reference.file().name(), failure.getMessage());
+            return describeOutcome(reference, inspection, replicaCount);
+        }
+    }
+
+    private boolean canImproveHolders(FileReference reference, List<String> intactIds, int replicaCount) {
+        ReplicaPolicy policy = createPolicy();
+        int domainCount = policy.countDomains(intactIds);
+        return domainCount < policy.countAttainableDomains(replicaCount)
+                || (domainCount >= replicaCount && !intactIds.containsAll(reference.holderIds()))
+                || (reference.holderIds().stream().anyMatch(isDraining) && policy.isSafe(intactIds, replicaCount));
+    }
+
+    private RepairOutcome describeOutcome(FileReference reference, Inspection inspection, int replicaCount) {
+        return new RepairOutcome(
+                reference, classifyReplicas(reference, inspection, replicaCount), inspection.damagedIds());
+    }
+
+    private ReplicaState classifyReplicas(FileReference reference, Inspection inspection, int replicaCount) {
+        ReplicaPolicy policy = createPolicy();
+        List<String> intactIds = inspection.listIntactIds();
+        if (intactIds.isEmpty()) {
+            return reference.holderIds().stream()
+                            .allMatch(id -> inspection.damagedIds().contains(id)
+                                    || (isDraining.test(id)
+                                            && membership.findNode(id).isEmpty()))
+                    ? ReplicaState.LOST
+                    : ReplicaState.UNSAFE;
+        }
+        if (policy.isSafe(intactIds, replicaCount)
+                && reference.holderIds().stream().allMatch(id -> intactIds.contains(id) && policy.isEligible(id))) {
+            return ReplicaState.SAFE;
+        }
+        long domainCount = inspection.intactHolders().stream()
+                .map(NodeInfo::failureDomain)
+                .distinct()
+                .count();
+        return policy.countDomains(intactIds) > 0 && domainCount >= policy.countMinimumDomains(replicaCount)
+                ? ReplicaState.DEGRADED
+                : ReplicaState.UNSAFE;
     }
 
     @Override
@@ -149,23 +199,54 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public FileReference repairFile(FileReference reference, int replicaCount) {
-        List<NodeInfo> intactHolders = selectIntact(findLiveNodes(reference.holderIds()), reference.file(), true);
-        return restoreReplicas(reference, intactHolders, replicaCount, IoClass.REPAIR);
+        return restoreReplicas(reference, inspectReplicas(reference, true), replicaCount)
+                .reference();
     }
 
-    private List<NodeInfo> selectIntact(List<NodeInfo> holders, FileInfo file, boolean verifyChecksum) {
-        return selectSuccessful(
-                holders,
+    private Inspection inspectReplicas(FileReference reference, boolean verifyChecksums) {
+        Set<String> damagedIds = ConcurrentHashMap.newKeySet();
+        List<NodeInfo> answeringHolders = selectSuccessful(
+                findLiveNodes(reference.holderIds()),
                 holder -> {
-                    if (!remoteFiles.verifyFile(holder, file, verifyChecksum, IoClass.REPAIR)) {
-                        throw new SkyshardException(
-                                ErrorCode.CORRUPT_DATA, "file " + file.name() + " is missing or damaged");
+                    if (!remoteFiles.verifyFile(holder, reference.file(), verifyChecksums, IoClass.REPAIR)) {
+                        damagedIds.add(holder.id());
                     }
                 },
                 new ConcurrentHashMap<>());
+        return new Inspection(
+                answeringHolders.stream()
+                        .filter(holder -> !damagedIds.contains(holder.id()))
+                        .toList(),
+                damagedIds);
     }
 
-    private FileReference restoreReplicas(
+    private RepairOutcome restoreReplicas(FileReference reference, Inspection inspection, int replicaCount) {
+        List<String> verifiedIds = copyReplicas(reference, inspection.intactHolders(), replicaCount, IoClass.REPAIR)
+                .holderIds();
+        ReplicaPolicy policy = createPolicy();
+        boolean isComplete = policy.countDomains(verifiedIds) >= replicaCount;
+        boolean isSafe = policy.isSafe(verifiedIds, replicaCount);
+        // While replicas are missing, absent holders may return, and draining ones may be needed.
+        List<String> holderIds = Stream.concat(
+                        reference.holderIds().stream()
+                                .filter(id -> verifiedIds.contains(id)
+                                        || !(isComplete
+                                                || inspection.damagedIds().contains(id)
+                                                || (isSafe && isDraining.test(id)))),
+                        verifiedIds.stream())
+                .distinct()
+                .toList();
+        List<String> intactIds = holderIds.stream()
+                .filter(id ->
+                        verifiedIds.contains(id) || inspection.listIntactIds().contains(id))
+                .toList();
+        return describeOutcome(
+                new FileReference(reference.file(), holderIds),
+                new Inspection(findLiveNodes(intactIds), inspection.damagedIds()),
+                replicaCount);
+    }
+
+    private FileReference copyReplicas(
             FileReference reference, List<NodeInfo> intactHolders, int replicaCount, IoClass ioClass) {
         FileInfo file = reference.file();
         if (intactHolders.isEmpty()) {
@@ -174,22 +255,11 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                     "none of the workers " + reference.holderIds() + " is live and has an intact replica of "
                             + file.name());
         }
-        List<NodeInfo> retained =
-                intactHolders.stream().filter(createEligibilityFilter()).toList();
-        FileReference repaired = addReplicas(
-                file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders, ioClass));
-        if (repaired.holderIds().size() >= replicaCount) {
-            return repaired;
-        }
-        // Too few failure domains are live; the absent holders may return, so only draining ones are forgotten.
-        List<String> formerIds = reference.holderIds().stream()
-                .filter(id -> repaired.holderIds().size() < 2 || !isDraining.test(id))
+        List<NodeInfo> retained = intactHolders.stream()
+                .filter(holder -> !isDraining.test(holder.id()))
                 .toList();
-        return new FileReference(
-                file,
-                Stream.concat(formerIds.stream(), repaired.holderIds().stream())
-                        .distinct()
-                        .toList());
+        return addReplicas(
+                file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders, ioClass));
     }
 
     @Override
@@ -214,18 +284,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return deleteByPrefix(prefix, Lists.transform(membership.getWorkers(), NodeInfo::id));
     }
 
-    /** Rejects draining workers, unless the others are in fewer than two failure domains. */
-    private Predicate<NodeInfo> createEligibilityFilter() {
-        Predicate<NodeInfo> isActive = worker -> !isDraining.test(worker.id());
-        return membership.getWorkers().stream()
-                                .filter(isActive)
-                                .map(NodeInfo::failureDomain)
-                                .distinct()
-                                .limit(2)
-                                .count()
-                        < 2
-                ? _ -> true
-                : isActive;
+    private ReplicaPolicy createPolicy() {
+        return new ReplicaPolicy(membership.getWorkers(), isDraining, metadata);
     }
 
     private FailoverFileStream openStream(FileReference reference, ReadFileRequest.Builder request) {
@@ -259,16 +319,20 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         initialHolders.forEach(holder -> holdersByDomain.putIfAbsent(holder.failureDomain(), holder));
         Map<String, SkyshardException> failures = new ConcurrentHashMap<>();
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        // A cluster of one worker needs this count for every write, so it is read during the transfer.
-        CompletableFuture<Integer> earlyDomainCount = membership.getWorkers().size() == 1 && replicaCount > 1
-                ? CompletableFuture.supplyAsync(
-                        () -> NodeRegistration.countKnownFailureDomains(metadata), Thread::startVirtualThread)
-                : null;
+        ReplicaPolicy initialPolicy = createPolicy();
+        if (membership.getWorkers().size() == 1) {
+            // A cluster of one worker needs this count for every write, so it is read during the transfer.
+            var _ = CompletableFuture.supplyAsync(
+                    () -> initialPolicy.countMinimumDomains(replicaCount), Thread::startVirtualThread);
+        }
         while (holdersByDomain.size() < replicaCount) {
+            // A drained worker may be destroyed at any time, so it only adds to a replica that another worker has.
+            boolean acceptsDraining =
+                    holdersByDomain.size() == 1 && createPolicy().countAttainableDomains(2) < 2;
             List<NodeInfo> candidates = membership.getWorkers().stream()
                     .filter(worker ->
                             !holdersByDomain.containsKey(worker.failureDomain()) && remoteFiles.isReachable(worker))
-                    .filter(createEligibilityFilter())
+                    .filter(worker -> acceptsDraining || !isDraining.test(worker.id()))
                     .toList();
             List<NodeInfo> targets =
                     chooseTargets(candidates, failures.keySet(), replicaCount - holdersByDomain.size());
@@ -278,7 +342,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 continue;
             }
             boolean durable = holdersByDomain.size() >= 2
-                    || (holdersByDomain.size() == 1 && countKnownFailureDomains(earlyDomainCount) < 2);
+                    || (holdersByDomain.size() == 1 && initialPolicy.countMinimumDomains(replicaCount) == 1);
             // The candidates have all failed. A dead one soon leaves the membership; one with a full disk does not.
             boolean timedOut = System.nanoTime() - deadlineNanos > 0;
             if (durable
@@ -293,7 +357,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "file " + file.name() + " is stored in only " + holdersByDomain.size() + " of " + replicaCount
-                                + " failure domains"
+                                + " failure domains" + describeMissingWorkers()
                                 + failures.entrySet().stream()
                                         .limit(replicaCount)
                                         .map(entry -> "; " + entry.getKey() + ": "
@@ -307,12 +371,16 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 file, holdersByDomain.values().stream().map(NodeInfo::id).toList());
     }
 
-    private int countKnownFailureDomains(@Nullable CompletableFuture<Integer> earlyCount) {
-        try {
-            return earlyCount == null ? NodeRegistration.countKnownFailureDomains(metadata) : earlyCount.join();
-        } catch (CompletionException failure) {
-            throw SkyshardException.classify(failure);
+    private String describeMissingWorkers() {
+        ReplicaPolicy policy = createPolicy();
+        if (policy.countAttainableDomains(1) == 0) {
+            return "; every worker is down or draining";
         }
+        List<String> missingIds = policy.listMissingWorkers();
+        return missingIds.isEmpty()
+                ? ""
+                : "; start or drain these workers or failure domains: "
+                        + String.join(", ", Iterables.limit(missingIds, 10));
     }
 
     private static List<NodeInfo> chooseTargets(List<NodeInfo> candidates, Set<String> failedIds, int targetCount) {

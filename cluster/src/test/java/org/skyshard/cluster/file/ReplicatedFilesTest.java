@@ -2,6 +2,7 @@ package org.skyshard.cluster.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -110,6 +113,42 @@ class ReplicatedFilesTest {
         cluster.stopNode("worker-2");
         assertThatThrownBy(() -> files.writeFile("part", new byte[1], 3))
                 .hasMessageContaining("only 1 of 3 failure domains");
+    }
+
+    @Test
+    void writesSingleReplicaOnceOtherFailureDomainsAreRenamedOrDrained() {
+        IntStream.range(0, 4).forEach(index -> cluster.stopNode("worker-" + index));
+        cluster.startNode("worker-0", "host", Map.of());
+        cluster.startNode("worker-1", "host", Map.of());
+        drainWorkers("worker-2", "worker-3");
+        assertThat(files.writeFile("part", new byte[1], 3).holderIds()).hasSize(1);
+    }
+
+    @Test
+    void neverWritesOnlyToDrainingWorkers() {
+        drainWorkers("worker-1", "worker-2", "worker-3");
+        for (int index = 0; index < 20; index++) {
+            assertThat(files.writeFile("part-" + index, new byte[1], 2).holderIds())
+                    .hasSize(2)
+                    .contains("worker-0");
+        }
+    }
+
+    @Test
+    void reportsRepairThatRestoresNothing() throws IOException {
+        FileReference reference = files.writeFile("part", new byte[1], 4);
+        cluster.getNode("worker-0").getFileStore().deleteByPrefix("part");
+        // The directory makes every new replica on this worker fail.
+        cluster.getNode("worker-0").getFileStore().writeFile("part/obstacle", new byte[1]);
+        RepairOutcome outcome = files.maintainFile(reference, 4, false);
+        assertThat(outcome.state()).isEqualTo(ReplicaState.DEGRADED);
+        assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrder("worker-1", "worker-2", "worker-3");
+    }
+
+    private void drainWorkers(String... workerIds) {
+        Arrays.stream(workerIds).forEach(id -> new CatalogStore(coordinator.getMetadataStore()).setDraining(id, true));
+        await().until(() ->
+                coordinator.getReleaseCatalog().getDrainingWorkerIds().size() == workerIds.length);
     }
 
     @Test

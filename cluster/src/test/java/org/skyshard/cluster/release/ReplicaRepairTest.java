@@ -1,6 +1,7 @@
 package org.skyshard.cluster.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -139,6 +140,52 @@ class ReplicaRepairTest {
                 return partialCopies.findAny().isEmpty();
             }
         });
+    }
+
+    @Test
+    void refusesToStageOnWorkerThatWasDrainedDuringLoad() throws IOException {
+        startCluster(3, 1, Map.of());
+        Placement placement = getPlacement();
+        ReleaseManifest loaded = TestReleases.writeRelease(cluster, "dr2", placement, 10, "");
+        administration.setDraining("worker-2", true);
+        assertThatThrownBy(() ->
+                        cluster.getNode("coordinator-0").getReleaseCatalog().stageRelease(loaded, placement))
+                .hasMessageContainingAll("worker-2", "draining");
+    }
+
+    @Test
+    void stagesValueAddedCatalogOnPresentWorkersOfItsParent() throws IOException {
+        startCluster(2, 1, Map.of());
+        Placement written = getPlacement();
+        ReleaseManifest dependent = TestReleases.writeRelease(cluster, "pz", written, FILE_BYTES, manifest.getHash());
+        cluster.startNode("worker-2");
+        waitUntil(() -> getPlacement().findUnits("worker-2").length > 0
+                && !fetchRelease().getMoving());
+        cluster.stopNode("worker-2");
+        cluster.startNode("worker-2", SLOW_COPIES);
+
+        cluster.getNode("coordinator-0").getReleaseCatalog().stageRelease(dependent, written);
+        for (int unit : getPlacement().findUnits("worker-2")) {
+            assertThat(directory
+                            .resolve("worker-2/files")
+                            .resolve(dependent.getUnitFiles(unit).getFirst().name()))
+                    .exists();
+        }
+    }
+
+    @Test
+    void reportsAndSeparatesReplicasInOneFailureDomain() throws IOException {
+        startCluster(3, 2, Map.of());
+        cluster.stopNode("worker-2");
+        cluster.startNode("worker-2", SLOW_COPIES);
+        cluster.stopNode("worker-1");
+        cluster.startNode("worker-1", "worker-0", Map.of());
+        assertThat(fetchRelease().getUnsafeUnitCount()).isPositive();
+
+        cluster.stopNode("worker-2");
+        cluster.startNode("worker-2");
+        waitUntil(() ->
+                fetchRelease().getUnsafeUnitCount() == 0 && getPlacement().findUnits("worker-2").length == UNIT_COUNT);
     }
 
     @Test

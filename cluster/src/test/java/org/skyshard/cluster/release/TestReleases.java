@@ -33,10 +33,20 @@ final class TestReleases {
     static ReleaseManifest loadRelease(
             InProcessCluster cluster, String name, int unitCount, int replicationFactor, int fileBytes) {
         ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
-        String directory = catalog.beginLoad(name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0]))
-                .directory();
         Placement placement =
                 PlacementPlanner.createPlacement(new long[unitCount], catalog.getPlacementWorkers(), replicationFactor);
+        ReleaseManifest manifest = writeRelease(cluster, name, placement, fileBytes, "");
+        catalog.stageRelease(manifest, placement);
+        return manifest;
+    }
+
+    /** Begins a load, and writes each file on one worker only. {@code parentHash} is empty except for a value-added catalog. */
+    static ReleaseManifest writeRelease(
+            InProcessCluster cluster, String name, Placement placement, int fileBytes, String parentHash) {
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        String directory = catalog.beginLoad(name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0]))
+                .directory();
+
         FileStore tableStore = cluster.getNode("worker-1").getFileStore();
         ManifestEntry.Builder entry = ManifestEntry.newBuilder()
                 .setFormatVersion(ReleaseManifest.FORMAT_VERSION)
@@ -46,7 +56,15 @@ final class TestReleases {
                         .setName("visit")
                         .setKind("REPLICATED")
                         .setReplicatedFile(writeFile(tableStore, directory, "visit", 2)));
-        for (int unit = 0; unit < unitCount; unit++) {
+        if (!parentHash.isEmpty()) {
+            entry.setFormatVersion(2)
+                    .setExternal(true)
+                    .getParentBuilder()
+                    .setName("dr1")
+                    .setManifestHash(parentHash)
+                    .setUnitCount(placement.getUnitCount());
+        }
+        for (int unit = 0; unit < placement.getUnitCount(); unit++) {
             FileStore store =
                     cluster.getNode(placement.getReplicas(unit).getFirst()).getFileStore();
             entry.addChunks(ChunkEntry.newBuilder()
@@ -57,8 +75,6 @@ final class TestReleases {
                     .toByteString());
         }
         writeFile(tableStore, directory, "temporary", 1);
-        ReleaseManifest manifest = ReleaseManifest.parse(entry.build().toByteArray());
-        catalog.stageRelease(manifest, placement);
-        return manifest;
+        return ReleaseManifest.parse(entry.build().toByteArray());
     }
 }

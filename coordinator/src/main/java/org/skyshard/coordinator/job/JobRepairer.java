@@ -1,14 +1,18 @@
 package org.skyshard.coordinator.job;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.ReplicaState;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -17,18 +21,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores the replicas of a job's files: for the sweeper, and at once when a read or the scrub on this coordinator finds one damaged.
- * Several coordinators may repair one job concurrently. Thread-safe.
+ * Restores the replicas of a job's files: for the sweeper, and at once when a read or the scrub finds one damaged. That
+ * includes a deleted job that a query has pinned. Several coordinators may repair one job concurrently. Thread-safe.
  */
 final class JobRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(JobRepairer.class);
+    private static final int MAXIMUM_SUSPECT_COUNT = 100_000;
 
     private final JobContext context;
+    private final JobRemover remover;
+    private final Consumer<String> damagedJobListener;
+
+    /** The reports of damage that are not processed yet. */
     private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
+
+    /** The reported files that are not safe again yet. Every repair checksums them, since their sizes may be right. */
+    private final Set<String> suspectNames = Collections.newSetFromMap(Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAXIMUM_SUSPECT_COUNT)
+            .<String, Boolean>build()
+            .asMap());
+
     private final BackgroundTask task = new BackgroundTask("job repair", Duration.ofDays(1), this::repairDamagedJobs);
 
-    JobRepairer(JobContext context) {
+    /** {@code damagedJobListener} receives the ID of each job in which damage is reported. */
+    JobRepairer(JobContext context, JobRemover remover, Consumer<String> damagedJobListener) {
         this.context = context;
+        this.remover = remover;
+        this.damagedJobListener = damagedJobListener;
     }
 
     Subscription watchReads() {
@@ -40,7 +60,7 @@ final class JobRepairer {
         };
     }
 
-    private void reportDamage(String fileName) {
+    void reportDamage(String fileName) {
         if (JobFiles.findJobId(fileName).isPresent() && damagedNames.add(fileName)) {
             task.requestRun();
         }
@@ -52,10 +72,13 @@ final class JobRepairer {
                 .collect(Collectors.groupingBy(name -> JobFiles.findJobId(name).orElseThrow(), Collectors.toSet()));
         namesById.forEach((id, names) -> {
             try {
+                if (suspectNames.addAll(names)) {
+                    damagedJobListener.accept(id);
+                }
                 context.store()
                         .findRecord(id)
-                        .filter(record -> !record.getDeleted())
-                        .ifPresent(record -> repairJob(record, names));
+                        .filter(record -> !record.getDeleted() || remover.isPinned(record))
+                        .ifPresent(this::repairJob);
             } catch (SkyshardException e) {
                 LOG.warn("cannot repair job {}: {}", id, e.getMessage());
             } finally {
@@ -64,64 +87,75 @@ final class JobRepairer {
         });
     }
 
-    /** Returns the stored record with verified files, or null if the job has changed meanwhile. */
+    /** Returns the repair of the files that the stored record refers to, or null if those have changed meanwhile. */
     @Nullable
-    JobRecord repairJob(JobRecord record) {
-        return repairJob(record, Set.of());
+    RecordRepair repairJob(JobRecord record) {
+        try (Subscription _ = context.files()
+                .getPendingWrites()
+                .registerWrite(context.catalog().getDrainingWorkerIds())) {
+            RecordRepair repair = new RecordRepair(context.files(), record, suspectNames);
+            if (!repair.getRecord().equals(record)) {
+                if (!commitRepair(record, repair)) {
+                    return null;
+                }
+            } else if ((repair.hasLostFiles() || !repair.listDamagedHolders().isEmpty()) && !isCurrent(record)) {
+                return null;
+            }
+            suspectNames.removeAll(repair.listFileNames(ReplicaState.SAFE));
+            return repair;
+        }
     }
 
-    private @Nullable JobRecord repairJob(JobRecord record, Set<String> damagedFileNames) {
-        JobRecord repaired = context.files().repairFiles(record, damagedFileNames);
-        if (repaired.equals(record)) {
-            return record;
-        }
-        Set<String> repairedHolderIds = listHolderIds(repaired);
-        JobRecord updated = commitRepair(record, repaired, repairedHolderIds);
-        if (updated == null || updated.getDeleted()) {
-            // The deletion of the job's files may have preceded the new copies.
-            context.files()
-                    .getReplicatedFiles()
-                    .deleteByPrefix(JobFiles.getDirectory(record.getId()), repairedHolderIds);
-            return null;
-        }
-        return hasSamePayloads(updated, repaired) ? updated : null;
+    /** The files of an outdated record may have been deleted rather than lost. */
+    private boolean isCurrent(JobRecord record) {
+        context.store().awaitWriteBarrier();
+        JobRecord current = context.store().findRecord(record.getId()).orElse(null);
+        return !removeIfDeleted(record, current) && current != null && hasSamePayloads(current, record);
     }
 
-    /** Returns null if the record is gone. */
-    private @Nullable JobRecord commitRepair(JobRecord record, JobRecord repaired, Set<String> repairedHolderIds) {
-        Set<String> replacedHolderIds = listHolderIds(record);
-        replacedHolderIds.removeAll(repairedHolderIds);
+    /** Returns whether the stored record refers to the repaired files, and still needs them. */
+    private boolean commitRepair(JobRecord record, RecordRepair repair) {
+        JobRecord repaired = repair.getRecord();
+        JobRecord updated = null;
         try {
-            return context.store().updateRecord(record.getId(), current -> {
+            updated = context.store().updateRecord(record.getId(), current -> {
                 Set<String> formerHolderIds = new TreeSet<>(current.getFormerHolderIdsList());
-                if (!current.getDeleted() && hasSamePayloads(current.build(), record)) {
+                if (hasSamePayloads(current.build(), record)) {
                     current.setRequest(repaired.getRequest());
                     if (repaired.hasResult()) {
                         current.setResult(repaired.getResult());
                     }
-                    formerHolderIds.addAll(replacedHolderIds);
+                    formerHolderIds.addAll(repair.getReplacedHolderIds());
                 } else {
                     // Another change has won, so the record does not name the new copies.
-                    formerHolderIds.addAll(repairedHolderIds);
+                    formerHolderIds.addAll(repair.listRetainedHolders());
                 }
                 current.clearFormerHolderIds().addAllFormerHolderIds(formerHolderIds);
             });
         } catch (SkyshardException e) {
-            if (e.getCode() == ErrorCode.NOT_FOUND) {
-                return null;
+            if (e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
             }
-            throw e;
+            context.store().awaitWriteBarrier();
+            if (context.store().findRecord(record.getId()).isPresent()) {
+                return false;
+            }
         }
+        return !removeIfDeleted(repaired, updated) && updated != null && hasSamePayloads(updated, repaired);
+    }
+
+    /**
+     * Removes a job that was deleted during its repair, since the deletion of its files may have preceded the new copies.
+     * A record disappears only after its tombstone, so a null {@code current}, read after a write barrier, implies one.
+     */
+    private boolean removeIfDeleted(JobRecord repaired, @Nullable JobRecord current) {
+        JobRecord latest =
+                current == null ? repaired.toBuilder().setDeleted(true).build() : current;
+        return latest.getDeleted() && remover.removeJob(latest);
     }
 
     private static boolean hasSamePayloads(JobRecord first, JobRecord second) {
         return first.getRequest().equals(second.getRequest())
                 && first.getResult().equals(second.getResult());
-    }
-
-    Set<String> listHolderIds(JobRecord record) {
-        return context.files().listFiles(record).stream()
-                .flatMap(file -> file.getHolderIdsList().stream())
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -1,28 +1,35 @@
 package org.skyshard.coordinator.job;
 
-import com.google.common.base.Preconditions;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
-import org.skyshard.coordinator.job.store.ResultPins;
 import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.Payload;
@@ -33,18 +40,16 @@ import org.slf4j.event.Level;
 /**
  * Expires jobs, deletes the files of deleted ones, and repairs those of the rest. Each coordinator sweeps its share of
  * the directories. It reads them once into a {@link MaintenanceIndex}, which a watch then keeps current, so the requests
- * of a sweep do not grow with the number of retained jobs. One thread sweeps.
+ * of a sweep do not grow with the number of retained jobs. One thread runs the sweeps.
  */
 final class JobSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(JobSweeper.class);
-    /** How long a tombstone waits for a worker that holds its files and is down. */
-    private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
-
     private static final int LOADED_DIRECTORIES_PER_SWEEP = 10_000;
     private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
     private static final int WARNINGS_PER_SWEEP = 10;
-    /** Stands for the files of a job whose list of files cannot be read, and makes it under-replicated. */
-    private static final List<FileReferenceMessage> UNKNOWN_FILES = List.of(FileReferenceMessage.getDefaultInstance());
+    private static final int CONCURRENT_JOB_COUNT = 16;
+    private static final int MAXIMUM_REPAIR_ATTEMPT_COUNT = 3;
+    private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(5);
 
     private record Share(int coordinatorIndex, int coordinatorCount) {
         boolean containsDirectory(String path) {
@@ -56,11 +61,11 @@ final class JobSweeper {
         }
     }
 
-    /** {@code coordinatorCount} is 0 unless the sweep had read its whole share. Only {@code eligibleIds} could get files. */
-    private record SweepSummary(
-            int coordinatorCount, Set<String> eligibleIds, Map<String, Integer> jobCountsByHolder) {}
+    /** {@code coordinatorCount} is 0 unless the sweep had read its whole share. It knew of the drains of {@code drainingIds}. */
+    record SweepSummary(int coordinatorCount, Set<String> drainingIds) {}
 
     private final JobContext context;
+    private final JobRemover remover;
     private final JobRepairer repairer;
     private final MissingReplicaWriter missingReplicas;
     private final MaintenanceIndex index;
@@ -68,13 +73,26 @@ final class JobSweeper {
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean changesMissed = new AtomicBoolean();
     private @Nullable Share listedShare;
-    private volatile SweepSummary summary = new SweepSummary(0, Set.of(), Map.of());
+    private final Map<String, CountDownLatch> markersByPath = new ConcurrentHashMap<>();
+    private final AtomicBoolean sampleRequested = new AtomicBoolean();
+    private final AtomicReference<CompletableFuture<SweepSummary>> nextSweep =
+            new AtomicReference<>(new CompletableFuture<>());
+    private Set<NodeInfo> liveDrainingWorkers = Set.of();
 
     JobSweeper(JobContext context) {
         this.context = context;
-        this.repairer = new JobRepairer(context);
-        this.missingReplicas = new MissingReplicaWriter(context, repairer);
         this.index = new MaintenanceIndex(context.files().getReplicaCount());
+        this.remover = new JobRemover(context);
+        this.repairer = new JobRepairer(context, remover, index::clearVerification);
+        this.missingReplicas = new MissingReplicaWriter(context, repairer);
+    }
+
+    JobContext getContext() {
+        return context;
+    }
+
+    MaintenanceIndex getIndex() {
+        return index;
     }
 
     /** Returns the jobs of this coordinator's share that have a file on {@code holderId}. Thread-safe. */
@@ -88,12 +106,14 @@ final class JobSweeper {
         Subscription workers = missingReplicas.watchWorkers();
         context.store()
                 .addEndListener(record -> Thread.startVirtualThread(
-                        () -> missingReplicas.trackJob(record.getId(), listFilesOrUnknown(record))));
+                        () -> findFiles(record).ifPresent(files -> missingReplicas.trackJob(record.getId(), files))));
         Subscription records = context.metadataStore().watchSubtree(JobIds.ROOT, path -> {
             if (path.equals(JobIds.ROOT)) {
                 changesMissed.set(true);
             } else if (JobIds.isValid(JobIds.getId(path))) {
                 changedIds.add(JobIds.getId(path));
+            } else {
+                Optional.ofNullable(markersByPath.get(path)).ifPresent(CountDownLatch::countDown);
             }
         });
         return () -> {
@@ -103,42 +123,87 @@ final class JobSweeper {
         };
     }
 
-    /** Thread-safe. */
-    DrainProgress getDrainProgress(String workerId) {
-        SweepSummary last = summary;
-        return DrainProgress.newBuilder()
-                .setCoordinatorCount(last.eligibleIds().contains(workerId) ? 0 : last.coordinatorCount())
-                .setJobCount(last.jobCountsByHolder().getOrDefault(workerId, 0))
-                .build();
+    /**
+     * Returns the summary of the next sweep, which knows of every record that was committed before this call. A write barrier
+     * would not suffice for that, since the watch has its own thread; it reports a marker after all earlier changes. Thread-safe.
+     *
+     * @param includesSample whether the sweep also verifies jobs that have no reason for it
+     */
+    CompletableFuture<SweepSummary> subscribeToSweep(boolean includesSample) throws InterruptedException {
+        String path = JobIds.ROOT + "/watch-marker-" + UUID.randomUUID();
+        CountDownLatch marker = new CountDownLatch(1);
+        markersByPath.put(path, marker);
+        try {
+            context.metadataStore().createEphemeral(path, new byte[0]).close();
+            if (!marker.await(WATCH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+                throw new SkyshardException(ErrorCode.UNAVAILABLE, "the watch on the job records is not current");
+            }
+        } finally {
+            markersByPath.remove(path);
+        }
+        sampleRequested.compareAndSet(false, includesSample);
+        return requireNonNull(nextSweep.get());
     }
 
+    /** Sweeps again without a pause while that shortens a backlog, so that only the disks limit the rate of a repair. */
     void sweepJobs() {
+        int previousDeferredCount = Integer.MAX_VALUE;
+        while (true) {
+            CompletableFuture<SweepSummary> sweep = requireNonNull(nextSweep.getAndSet(new CompletableFuture<>()));
+            try {
+                sweep.complete(runSweep());
+            } finally {
+                sweep.complete(new SweepSummary(0, Set.of()));
+            }
+            int deferredCount = index.getDeferredJobCount();
+            boolean isLoading = findShare().isPresent() && !unloadedDirectories.isEmpty();
+            if (!isLoading && (deferredCount == 0 || deferredCount >= previousDeferredCount)) {
+                return;
+            }
+            previousDeferredCount = isLoading ? Integer.MAX_VALUE : deferredCount;
+        }
+    }
+
+    private Optional<Share> findShare() {
         List<String> coordinators = context.membership().getCoordinators().stream()
                 .map(NodeInfo::id)
                 .toList();
         int localIndex = coordinators.indexOf(context.localNode().id());
-        if (localIndex < 0) {
-            return;
+        return localIndex < 0 ? Optional.empty() : Optional.of(new Share(localIndex, coordinators.size()));
+    }
+
+    private SweepSummary runSweep() {
+        Share share = findShare().orElse(null);
+        if (share == null) {
+            return new SweepSummary(0, Set.of());
         }
-        List<NodeInfo> eligibleWorkers = context.catalog().getPlacementWorkers();
-        index.beginSweep(eligibleWorkers);
-        updateIndex(new Share(localIndex, coordinators.size()));
-        int failureCount = 0;
-        for (String id : index.selectJobs(context.clock()::hasPassed)) {
-            try {
-                context.store().findRecord(id).ifPresentOrElse(this::sweepJob, () -> index.removeJob(id));
-            } catch (SkyshardException e) {
-                if (e.getCode() == ErrorCode.CANCELLED || !context.membership().isConnected()) {
-                    throw e;
-                }
-                LOG.atLevel(++failureCount <= WARNINGS_PER_SWEEP ? Level.WARN : Level.DEBUG)
-                        .log("cannot maintain job {}: {}", id, e.getMessage());
-            }
-        }
-        summary = new SweepSummary(
-                unloadedDirectories.isEmpty() ? coordinators.size() : 0,
-                eligibleWorkers.stream().map(NodeInfo::id).collect(Collectors.toSet()),
-                index.countJobsOfIneligibleHolders());
+        Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
+        index.beginSweep(context.catalog().getPlacementWorkers());
+        Set<NodeInfo> drainingWorkers = context.membership().getWorkers().stream()
+                .filter(worker -> drainingIds.contains(worker.id()))
+                .collect(Collectors.toSet());
+        Sets.difference(drainingWorkers, liveDrainingWorkers).forEach(worker -> index.clearLosses(worker.id()));
+        liveDrainingWorkers = drainingWorkers;
+        updateIndex(share);
+        AtomicInteger failureCount = new AtomicInteger();
+        var _ = index.selectJobs(context.clock()::hasPassed, sampleRequested.getAndSet(false)).stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, id -> {
+                    try {
+                        sweepJob(id);
+                    } catch (SkyshardException e) {
+                        index.clearVerification(id);
+                        if (e.getCode() == ErrorCode.CANCELLED
+                                || !context.membership().isConnected()) {
+                            throw e;
+                        }
+                        LOG.atLevel(failureCount.incrementAndGet() <= WARNINGS_PER_SWEEP ? Level.WARN : Level.DEBUG)
+                                .log("cannot maintain job {}: {}", id, e.getMessage());
+                    }
+                    return id;
+                }))
+                .toList();
+        return new SweepSummary(
+                unloadedDirectories.isEmpty() && !changesMissed.get() ? share.coordinatorCount() : 0, drainingIds);
     }
 
     /** If the metadata store fails, the next sweep continues the update. */
@@ -201,45 +266,78 @@ final class JobSweeper {
     }
 
     private void indexJob(JobRecord record) {
-        if (record.getDeleted()) {
+        if (record.getDeleted() && !remover.isPinned(record)) {
             index.putJob(record.getId(), 0, List.of());
-        } else {
-            List<FileReferenceMessage> files = listFilesOrUnknown(record);
-            index.putJob(record.getId(), record.getDestructionTime(), files);
-            missingReplicas.trackJob(record.getId(), files);
+            return;
         }
+        long destructionMillis = record.getDeleted() ? 0 : record.getDestructionTime();
+        findFiles(record)
+                .ifPresentOrElse(
+                        files -> {
+                            index.putJob(record.getId(), destructionMillis, files);
+                            missingReplicas.trackJob(record.getId(), files);
+                        },
+                        () -> index.putJob(record.getId(), destructionMillis, JobFiles.listPayloadFiles(record), true));
     }
 
-    private List<FileReferenceMessage> listFilesOrUnknown(JobRecord record) {
+    /** Returns nothing if the list of files cannot be read. */
+    private Optional<List<FileReferenceMessage>> findFiles(JobRecord record) {
         try {
-            return context.files().listFiles(record);
+            return Optional.of(context.files().listFiles(record));
         } catch (SkyshardException e) {
-            return UNKNOWN_FILES;
+            return Optional.empty();
         }
     }
 
-    private void sweepJob(JobRecord record) {
-        if (record.getDeleted()) {
-            removeJob(record);
-        } else if (context.clock().hasPassed(record.getDestructionTime())) {
-            JobRecord updated = context.store().updateRecord(record.getId(), current -> {
-                if (context.clock().hasPassed(current.getDestructionTime())) {
-                    markDeleted(current);
-                }
-            });
-            if (updated.getDeleted()) {
-                removeJob(updated);
+    /** Starts again if the job changes during its repair. */
+    private void sweepJob(String id) {
+        for (int attempt = 0; attempt < MAXIMUM_REPAIR_ATTEMPT_COUNT; attempt++) {
+            JobRecord record =
+                    context.store().findRecord(id).map(this::expireJob).orElse(null);
+            if (record == null) {
+                index.removeJob(id);
+                return;
             }
-        } else {
-            repairJob(record);
+            if (record.getDeleted() && remover.removeJob(record)) {
+                index.putJob(id, 0, List.of());
+                return;
+            }
+            RecordRepair repair = repairer.repairJob(record);
+            if (repair != null) {
+                recordRepair(repair);
+                return;
+            }
         }
+        index.clearVerification(id);
     }
 
-    private void repairJob(JobRecord record) {
-        JobRecord verified = repairer.repairJob(record);
-        if (verified != null) {
-            indexJob(verified);
-            index.recordVerification(record.getId());
+    private JobRecord expireJob(JobRecord record) {
+        return record.getDeleted() || !context.clock().hasPassed(record.getDestructionTime())
+                ? record
+                : context.store().updateRecord(record.getId(), current -> {
+                    if (context.clock().hasPassed(current.getDestructionTime())) {
+                        markDeleted(current);
+                    }
+                });
+    }
+
+    private void recordRepair(RecordRepair repair) {
+        String id = repair.getRecord().getId();
+        repair.listDamagedHolders().forEach(holderId -> index.recordDamage(id, holderId));
+        indexJob(repair.getRecord());
+        if (!repair.isComplete()) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "its files lack replicas, because too few failure domains have a usable worker");
+        }
+        if (repair.hasLostFiles()) {
+            LOG.warn(
+                    "job {} of user {} has files of which no replica is left",
+                    id,
+                    repair.getRecord().getUser());
+            index.recordLoss(id, repair.listRetainedHolders());
+        } else {
+            index.recordVerification(id);
         }
     }
 
@@ -257,33 +355,8 @@ final class JobSweeper {
                 .setPhase(JobStore.isActive(record.build()) ? JobRecord.Phase.ABORTED : record.getPhase());
     }
 
-    /** Deletes the files of a job whose tombstone is committed, and then the tombstone, unless a query still reads its result. */
+    /** See {@link JobRemover#removeJob}. Thread-safe. */
     void removeJob(JobRecord tombstone) {
-        Preconditions.checkArgument(tombstone.getDeleted(), "job %s is not deleted", tombstone.getId());
-        if (!new ResultPins(context.metadataStore()).deleteDirectory(tombstone.getId())) {
-            return;
-        }
-        String directory = JobFiles.getDirectory(tombstone.getId());
-        Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
-        holderIds.addAll(tombstone.getFormerHolderIdsList());
-        // Attempts that did not complete may have left files that the record does not name.
-        boolean holdersKnown = tombstone.getStartTime() == 0
-                || tombstone.getPhase() == JobRecord.Phase.COMPLETED
-                        && tombstone.getEpoch() == 1
-                        && !tombstone.containsCounters("abandoned_tasks")
-                        && !tombstone.containsCounters("revoked_chunks");
-        try {
-            holderIds.addAll(repairer.listHolderIds(tombstone));
-        } catch (SkyshardException e) {
-            holdersKnown = false;
-        }
-        boolean deleted = holdersKnown
-                ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
-                : context.files().getReplicatedFiles().deleteByPrefix(directory);
-        deleted &= holderIds.stream()
-                .allMatch(id -> context.membership().findNode(id).isPresent());
-        if (deleted || context.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
-            context.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
-        }
+        var _ = remover.removeJob(tombstone);
     }
 }

@@ -96,6 +96,7 @@ final class MissingReplicaWriter {
                     .findRecord(id)
                     .filter(record -> !record.getDeleted())
                     .map(repairer::repairJob)
+                    .map(RecordRepair::getRecord)
                     .ifPresentOrElse(
                             record -> trackJob(id, context.files().listFiles(record)), () -> entries.remove(id));
         } catch (SkyshardException e) {

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,14 +18,19 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.RepairOutcome;
+import org.skyshard.cluster.file.ReplicaState;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -54,10 +59,11 @@ final class ResultWriter implements AutoCloseable {
 
     private record StoredPart(FileReference reference, FrameIndex index) {}
 
-    /** {@code workers} were registered when the write began. */
+    /** {@code workers} were registered and not draining when the write began. */
     private record LargePart(CompletableFuture<StoredPart> file, List<NodeInfo> workers, boolean repaired) {}
 
     private final Membership membership;
+    private final ReleaseCatalog catalog;
     private final RpcChannels channels;
     private final JobFiles files;
     private final PartialFetcher fetcher;
@@ -72,12 +78,14 @@ final class ResultWriter implements AutoCloseable {
     /** The parts that {@link #writeParts} has not returned, and that no record can therefore refer to. */
     private final Map<String, CompletableFuture<StoredPart>> unlistedPartsByName = new HashMap<>();
 
-    private final Set<String> formerHolderIds = new TreeSet<>();
+    private final Set<String> formerHolderIds = new ConcurrentSkipListSet<>();
+    private Subscription pendingWrite = () -> {};
 
     private volatile boolean closed;
 
     ResultWriter(JobContext context, QueryKey key) {
         this.membership = context.membership();
+        this.catalog = context.catalog();
         this.channels = context.channels();
         this.files = context.files();
         this.fetcher = context.fetcher();
@@ -103,8 +111,17 @@ final class ResultWriter implements AutoCloseable {
 
     /** Returns the parts in order, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}. */
     JobResult.Builder writeParts(List<Partial> partials) throws InterruptedException {
-        partsByPartialName.values().removeIf(part -> part.file().isCompletedExceptionally());
-        Set<NodeInfo> workers = Set.copyOf(membership.getWorkers());
+        pendingWrite.close();
+        pendingWrite = files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
+        Set<NodeInfo> workers = Set.copyOf(catalog.getPlacementWorkers());
+        // A write that began with other workers must end before its holders can be checked.
+        partsByPartialName
+                .values()
+                .removeIf(part -> part.file().isCompletedExceptionally()
+                        || (!workers.containsAll(part.workers())
+                                && part.file()
+                                        .handle((_, failure) -> failure != null)
+                                        .join()));
         partials.forEach(partial -> partsByPartialName.computeIfPresent(
                 partial.getName(), (_, part) -> needsCheck(part, workers) ? startRepair(part) : part));
         // A part that cannot be repaired is written again from its partial.
@@ -142,8 +159,8 @@ final class ResultWriter implements AutoCloseable {
     }
 
     /**
-     * A part may be hours old: a holder may have left or lost its disk, or a worker may have returned that can hold a missing
-     * replica.
+     * A part may be hours old: a holder may have left, lost its disk or begun to drain, or a worker may have returned that can
+     * hold a missing replica.
      */
     private boolean needsCheck(LargePart part, Set<NodeInfo> workers) {
         if (part.file().state() != Future.State.SUCCESS) {
@@ -161,16 +178,22 @@ final class ResultWriter implements AutoCloseable {
     /** Keeps the intact replicas, so that a rolling restart does not cause the whole result to be written again. */
     private LargePart startRepair(LargePart part) {
         StoredPart stored = part.file().resultNow();
-        List<NodeInfo> workers = membership.getWorkers();
+        List<NodeInfo> workers = catalog.getPlacementWorkers();
         formerHolderIds.addAll(stored.reference().holderIds());
-        CompletableFuture<StoredPart> repair = CompletableFuture.supplyAsync(
-                () -> new StoredPart(
-                        FileReference.fromMessage(
-                                files.repairFile(stored.reference().toMessage(), Set.of())),
-                        stored.index()),
-                threads);
+        CompletableFuture<StoredPart> repair = CompletableFuture.supplyAsync(() -> repairPart(stored), threads);
+
         unlistedPartsByName.put(stored.reference().file().name(), repair.exceptionally(_ -> stored));
         return new LargePart(repair, workers, true);
+    }
+
+    private StoredPart repairPart(StoredPart part) {
+        RepairOutcome outcome =
+                files.getReplicatedFiles().maintainFile(part.reference(), files.getReplicaCount(), false);
+        if (outcome.state() != ReplicaState.SAFE && outcome.state() != ReplicaState.DEGRADED) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "file " + part.reference().file().name() + " has too few intact replicas");
+        }
+        return new StoredPart(outcome.reference(), part.index());
     }
 
     /** Returns workers that may have files of the job, although no part names them any more. */
@@ -185,12 +208,11 @@ final class ResultWriter implements AutoCloseable {
         return holder == null || holder.role() != NodeRole.WORKER || partial.getByteCount() < MINIMUM_UNPACKED_BYTES
                 ? null
                 : partsByPartialName
-                        .computeIfAbsent(
-                                partial.getName(),
-                                _ -> new LargePart(
-                                        startPart(name -> replicatePartial(partial, holder, name)),
-                                        membership.getWorkers(),
-                                        false))
+                        .computeIfAbsent(partial.getName(), _ -> {
+                            List<NodeInfo> workers = catalog.getPlacementWorkers();
+                            return new LargePart(
+                                    startPart(name -> replicatePartial(partial, holder, name)), workers, false);
+                        })
                         .file();
     }
 
@@ -244,9 +266,12 @@ final class ResultWriter implements AutoCloseable {
         try {
             PersistPartialResponse response = persistPartial(partial, holder, name);
             FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
-            return new StoredPart(
-                    files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount()),
-                    response.getIndex());
+            FileReference reference =
+                    files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount());
+            if (!reference.holderIds().contains(holder.id())) {
+                formerHolderIds.add(holder.id());
+            }
+            return new StoredPart(reference, response.getIndex());
         } catch (SkyshardException e) {
             Thread.startVirtualThread(() -> files.getReplicatedFiles().deleteByPrefix(name, List.of(holder.id())));
             throw e;
@@ -272,6 +297,7 @@ final class ResultWriter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        pendingWrite.close();
         threads.shutdown();
         for (CompletableFuture<StoredPart> part : unlistedPartsByName.values()) {
             var _ = part.thenAcceptAsync(

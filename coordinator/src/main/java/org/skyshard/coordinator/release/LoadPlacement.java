@@ -44,7 +44,7 @@ final class LoadPlacement {
             replicaLists.add(copysets.computeIfAbsent(
                     original.getReplicas(unit), replicas -> substituteWorkers(replicas, domains, replicaCount)));
         }
-        return Placement.fromReplicaLists(replicaLists, replicationFactor);
+        return Placement.fromReplicaLists(replicaLists, domains, replicationFactor);
     }
 
     /** Returns the unit's replicas among the workers of an attempt. A parent release's placement may include others. */

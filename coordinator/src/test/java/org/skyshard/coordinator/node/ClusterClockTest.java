@@ -20,7 +20,6 @@ import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -74,7 +73,7 @@ class ClusterClockTest {
                         runtime.getCounters(),
                         runtime.getMembership(),
                         runtime.getChannels()),
-                () -> NodeRegistration.countKnownFailureDomains(runtime.getMetadataStore()),
+                () -> runtime.getReleaseCatalog().createReplicaPolicy().countMinimumDomains(2),
                 () -> System.currentTimeMillis() + errorMillis);
     }
 

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.PlacementMessage;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.shuffle.Peers;
 
@@ -36,6 +38,15 @@ class LoadPlacementTest {
                     .doesNotContainNull()
                     .doesNotHaveDuplicates();
         }
+    }
+
+    @Test
+    void keepsFailureDomainsAfterLosingAWorker() throws IOException {
+        List<NodeInfo> workers = createWorkers(12, 4);
+        Placement resumed =
+                LoadPlacement.createPlacement(UNIT_BYTES, createSettings(workers), workers.subList(1, 12), 3);
+        assertThat(PlacementMessage.parseFrom(resumed.toBytes()).getFailureDomainsList())
+                .containsOnly("host-0", "host-1", "host-2");
     }
 
     @Test

@@ -13,10 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -35,7 +34,6 @@ public final class JobFiles {
     private static final int MAXIMUM_BUFFERED_PART_BYTES = 1 << 20;
     private static final int PART_BUFFER_BYTES = 16 << 20;
     private static final int RESULT_CACHE_BYTES = 16 << 20;
-    private static final int CONCURRENT_REPAIR_COUNT = 8;
 
     /** A smaller part may use the disks' reserves, so that a long scan with a short answer completes. */
     private static final int MINIMUM_UNRESERVED_PART_BYTES = 64 << 10;
@@ -55,6 +53,7 @@ public final class JobFiles {
             .<FileReferenceMessage, JobResult>weigher((_, result) -> result.getSerializedSize())
             .buildAsync();
 
+    private final PendingWrites pendingWrites = new PendingWrites();
     private final ReplicatedFiles files;
     private final int replicaCount;
 
@@ -82,6 +81,10 @@ public final class JobFiles {
 
     public ReplicatedFiles getReplicatedFiles() {
         return files;
+    }
+
+    public PendingWrites getPendingWrites() {
+        return pendingWrites;
     }
 
     public int getReplicaCount() {
@@ -162,60 +165,16 @@ public final class JobFiles {
         List<FileReferenceMessage> references =
                 new ArrayList<>(readRequest(record).getUploadsList());
         references.addAll(readResult(record).getPartsList());
-        List.of(record.getRequest(), record.getResult()).stream()
-                .filter(Payload::hasFile)
-                .forEach(payload -> references.add(payload.getFile()));
+        references.addAll(listPayloadFiles(record));
         return references;
     }
 
-    /**
-     * Restores the replicas of a record's request and result, and returns the record with the new references. Only the files
-     * in {@code damagedNames} and those with a missing replica are read.
-     */
-    public JobRecord repairFiles(JobRecord record, Set<String> damagedNames) {
-        JobRequest request = readRequest(record);
-        JobResult result = readResult(record);
-        JobRequest repairedRequest = request.toBuilder()
-                .clearUploads()
-                .addAllUploads(repairFiles(request.getUploadsList(), damagedNames))
-                .build();
-        JobResult repairedResult = result.toBuilder()
-                .clearParts()
-                .addAllParts(repairFiles(result.getPartsList(), damagedNames))
-                .build();
-        JobRecord.Builder repaired = record.toBuilder()
-                .setRequest(
-                        repairedRequest.equals(request)
-                                ? repairPayload(record.getRequest(), damagedNames)
-                                : writePayload(record.getId(), repairedRequest));
-        if (record.hasResult()) {
-            repaired.setResult(
-                    repairedResult.equals(result)
-                            ? repairPayload(record.getResult(), damagedNames)
-                            : writeResult(record.getId(), repairedResult, TableDirectory.holdsTable(record)));
-        }
-        return repaired.build();
-    }
-
-    private List<FileReferenceMessage> repairFiles(List<FileReferenceMessage> references, Set<String> damagedNames) {
-        return references.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_REPAIR_COUNT, file -> repairFile(file, damagedNames)))
+    /** Returns the files that hold the record's request and its list of result parts, unless those are inline. */
+    public static List<FileReferenceMessage> listPayloadFiles(JobRecord record) {
+        return Stream.of(record.getRequest(), record.getResult())
+                .filter(Payload::hasFile)
+                .map(Payload::getFile)
                 .toList();
-    }
-
-    private Payload repairPayload(Payload payload, Set<String> damagedNames) {
-        return payload.hasFile()
-                ? Payload.newBuilder()
-                        .setFile(repairFile(payload.getFile(), damagedNames))
-                        .build()
-                : payload;
-    }
-
-    public FileReferenceMessage repairFile(FileReferenceMessage file, Set<String> damagedNames) {
-        FileReference reference = FileReference.fromMessage(file);
-        return damagedNames.contains(file.getName()) || files.needsRepair(reference, replicaCount)
-                ? files.repairFile(reference, replicaCount).toMessage()
-                : file;
     }
 
     private static <T> T parseMessage(byte[] bytes, Parser<T> parser) {

@@ -1,0 +1,82 @@
+package org.skyshard.cluster.registry;
+
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+
+/** The persistent list of the workers that have ever registered, with the latest failure domain of each. */
+public final class KnownWorkers {
+    private static final String WORKERS_PATH = "/cluster/workers";
+
+    /** The failure domains that earlier versions recorded, without their workers. */
+    private static final String DOMAINS_PATH = "/cluster/failure-domains";
+
+    private KnownWorkers() {}
+
+    static void recordWorker(MetadataStore store, NodeInfo worker) {
+        String path = WORKERS_PATH + "/" + worker.id();
+        byte[] domain = worker.failureDomain().getBytes(StandardCharsets.UTF_8);
+        Optional<String> formerDomain = readDomain(store, path);
+        if (formerDomain.isEmpty()) {
+            commitIfApplicable(store, new MetadataOperation.Create(path, domain));
+        } else if (!formerDomain.get().equals(worker.failureDomain())) {
+            commitIfApplicable(
+                    store,
+                    new MetadataOperation.Delete(
+                            DOMAINS_PATH + "/" + hashDomain(formerDomain.get()), MetadataOperation.ANY_VERSION));
+            store.commit(new MetadataOperation.Update(path, domain, MetadataOperation.ANY_VERSION));
+        }
+    }
+
+    /**
+     * Returns the failure domain of each known worker that is not among {@code liveWorkers}. A domain that only an
+     * earlier version has recorded stands for its workers, and its name is its ID.
+     */
+    public static Map<String, String> mapAbsentWorkers(MetadataStore store, List<NodeInfo> liveWorkers) {
+        Set<String> liveIds = liveWorkers.stream().map(NodeInfo::id).collect(Collectors.toSet());
+        Map<String, String> domainsById = new TreeMap<>();
+        for (String id : store.listChildren(WORKERS_PATH)) {
+            if (!liveIds.contains(id)) {
+                readDomain(store, WORKERS_PATH + "/" + id).ifPresent(domain -> domainsById.put(id, domain));
+            }
+        }
+        Set<String> knownHashes = Stream.concat(
+                        liveWorkers.stream().map(NodeInfo::failureDomain), domainsById.values().stream())
+                .map(KnownWorkers::hashDomain)
+                .collect(Collectors.toSet());
+        for (String hash : store.listChildren(DOMAINS_PATH)) {
+            if (!knownHashes.contains(hash)) {
+                readDomain(store, DOMAINS_PATH + "/" + hash).ifPresent(domain -> domainsById.put(domain, domain));
+            }
+        }
+        return domainsById;
+    }
+
+    private static Optional<String> readDomain(MetadataStore store, String path) {
+        return store.getValue(path).map(value -> new String(value.data(), StandardCharsets.UTF_8));
+    }
+
+    private static String hashDomain(String domain) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(domain, StandardCharsets.UTF_8)
+                .toString();
+    }
+
+    private static void commitIfApplicable(MetadataStore store, MetadataOperation operation) {
+        try {
+            store.commit(operation);
+        } catch (CommitConflictException _) {
+            // The entry already exists, or is already absent.
+        }
+    }
+}

@@ -1,0 +1,240 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.testing.NodeDebugger;
+import org.skyshard.testing.ProcessCluster;
+
+/** Checks on the workers' disks what {@code cluster health} and {@code cluster drain} report. No sweep is scheduled. */
+class ReplicaSafetyTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final String SMALL_QUERY = "SELECT table_name FROM TAP_SCHEMA.tables";
+
+    @TempDir
+    Path directory;
+
+    private ProcessCluster cluster;
+    private TapClient client;
+
+    private void startCluster(int workerCount, int replicaCount) throws IOException {
+        cluster = ProcessCluster.startCluster(
+                directory,
+                1,
+                1,
+                workerCount,
+                Map.of("job.sweep_interval", "1h", "job.replication", Integer.toString(replicaCount)),
+                NodeDebugger.AGENT_OPTION,
+                // A virtual thread at a breakpoint occupies its carrier.
+                "-Djdk.virtualThreadScheduler.parallelism=16");
+        client = new TapClient(cluster.getUrl(0));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    private ProcessCluster.CommandResult runClusterCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(Lists.asList("cluster", arguments));
+        command.add("--dir=" + directory);
+        return ProcessCluster.runCommand(command.toArray(String[]::new));
+    }
+
+    private void awaitHealth() {
+        await().atMost(TIMEOUT).until(() -> runClusterCommand("health").exitStatus() == 0);
+    }
+
+    private void drainWorker(String workerId) throws IOException {
+        assertThat(runClusterCommand("drain", workerId).getSuccessfulOutput()).contains("holds no replica");
+    }
+
+    private String completeJob(String sql) {
+        String jobId = client.submitJob(new TapQuery(sql, "csv"));
+        client.waitForJob(jobId).checkCompleted();
+        return jobId;
+    }
+
+    private Path getJobDirectory(String workerId, String jobId) {
+        return cluster.getNode(workerId)
+                .getDataDirectory()
+                .resolve("files/jobs")
+                .resolve(jobId);
+    }
+
+    private List<Path> listParts(String workerId, String jobId) {
+        return NodeDisks.listFiles(getJobDirectory(workerId, jobId).resolve("result-1")).stream()
+                .map(Path::getFileName)
+                .toList();
+    }
+
+    private List<String> listHolders(String jobId) {
+        return cluster.listNodeIds(NodeRole.WORKER).stream()
+                .filter(id -> !listParts(id, jobId).isEmpty())
+                .toList();
+    }
+
+    @Test
+    void healthSucceedsOnlyAfterResultsAndTablesAreRestored() throws IOException {
+        startCluster(3, 3);
+        List<String> jobIds =
+                List.of(completeJob(SMALL_QUERY), completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY));
+        awaitHealth();
+
+        cluster.wipeNode("worker-0");
+        cluster.restartNodes("worker-0");
+        awaitHealth();
+        assertThat(jobIds).allSatisfy(id -> assertThat(listHolders(id)).hasSize(3));
+
+        for (String jobId : jobIds) {
+            LocalFileStore.deleteTree(getJobDirectory("worker-1", jobId));
+        }
+        awaitHealth();
+        assertThat(jobIds).allSatisfy(id -> assertThat(listHolders(id)).hasSize(3));
+
+        cluster.stopNodes("worker-2");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(runClusterCommand("health").errorOutput())
+                        .contains("2 jobs or personal tables have missing or unverified replicas", "worker-2"));
+    }
+
+    @Test
+    void drainsDeadWorkerThatNoReleaseUses() throws IOException {
+        startCluster(3, 3);
+        var _ = completeJob(SMALL_QUERY);
+        cluster.stopNodes("worker-2");
+        drainWorker("worker-2");
+        awaitHealth();
+        assertThat(runClusterCommand("drain", "worker-9").errorOutput()).contains("the cluster has no worker worker-9");
+    }
+
+    @Test
+    void reportsLostTableAndDrainsItsHolder() throws IOException {
+        startCluster(4, 3);
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        List<String> holderIds = listHolders(jobId);
+        for (String holderId : holderIds) {
+            LocalFileStore.deleteTree(getJobDirectory(holderId, jobId));
+        }
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(runClusterCommand("health").errorOutput()).contains("no replica is left", jobId));
+        drainWorker(holderIds.getFirst());
+        assertThat(runClusterCommand("health", "--ignore-lost").getSuccessfulOutput())
+                .contains("1 lost");
+    }
+
+    @Test
+    void refusesToConfirmDrainOfDeadWorkerWithLastReplica() throws IOException {
+        startCluster(4, 2);
+        String jobId = completeJob(SMALL_QUERY);
+        List<String> holderIds = listHolders(jobId);
+        cluster.stopNodes(holderIds.getFirst());
+        LocalFileStore.deleteTree(getJobDirectory(holderIds.getLast(), jobId));
+        assertThat(runClusterCommand("drain", holderIds.getFirst()).errorOutput())
+                .contains("may have the only replica");
+
+        cluster.restartNodes(holderIds.getFirst());
+        drainWorker(holderIds.getFirst());
+        assertThat(listHolders(jobId))
+                .filteredOn(id -> !id.equals(holderIds.getFirst()))
+                .hasSize(2);
+    }
+
+    @Test
+    void keepsAndMovesPinnedResultThatIsDeletedDuringItsRepair() throws Exception {
+        startCluster(4, 2);
+        String jobId = completeJob(SMALL_QUERY);
+        List<String> holderIds = listHolders(jobId);
+        try (ZooKeeperStore metadata =
+                        new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null);
+                Subscription _ = new ResultPins(metadata).addEphemeralPin(jobId)) {
+            FutureTask<ProcessCluster.CommandResult> drain =
+                    new FutureTask<>(() -> runClusterCommand("drain", holderIds.getFirst()));
+            try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+                debugger.addBreakpoint("coordinator.job.JobRepairer.commitRepair");
+                Thread.startVirtualThread(drain);
+                debugger.waitForBreakpoint("repairJob");
+                client.sendJson("DELETE", "/tap/async/" + jobId, "");
+            }
+            assertThat(drain.get().getSuccessfulOutput()).contains("holds no replica");
+            assertThat(listHolders(jobId)).hasSize(3);
+
+            drainWorker(holderIds.getLast());
+            assertThat(listHolders(jobId))
+                    .filteredOn(id -> !holderIds.contains(id))
+                    .hasSize(2);
+        }
+        awaitHealth();
+        assertThat(listHolders(jobId)).isEmpty();
+    }
+
+    @Test
+    void movesPartsOffDrainedWorkerBeforeJobCompletes() throws Exception {
+        startCluster(3, 2);
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.generateRelease(GenerateRequest.createDefault("dr1", 2000, new LoadOptions(2, null, null)), _ -> {});
+        releases.publishRelease("dr1");
+        String jobId;
+        String drainedId;
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            debugger.addBreakpoint("coordinator.job.ResultWriter.writeParts");
+            jobId = client.submitJob(new TapQuery("SELECT * FROM detection", "csv"));
+            debugger.waitForBreakpoint("writeParts");
+            drainedId = await().atMost(TIMEOUT)
+                    .until(() -> listHolders(jobId), ids -> ids.size() >= 2)
+                    .getFirst();
+            drainWorker(drainedId);
+        }
+        client.waitForJob(jobId).checkCompleted();
+        assertThat(cluster.listNodeIds(NodeRole.WORKER))
+                .allSatisfy(id -> assertThat(listParts(id, jobId)).containsAll(listParts(drainedId, jobId)));
+    }
+
+    @Test
+    void drainWaitsForCompletionThatHasChosenItsHolders() throws Exception {
+        startCluster(3, 2);
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            String jobId;
+            String drainedId;
+            try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+                debugger.addBreakpoint("coordinator.job.store.JobFiles.writeResult");
+                jobId = client.submitJob(new TapQuery(SMALL_QUERY, "csv"));
+                debugger.waitForBreakpoint("writeResult");
+                drainedId = listHolders(jobId).getFirst();
+                administration.setDraining(drainedId, true);
+                assertThat(await().atMost(TIMEOUT)
+                                .until(() -> administration.fetchDrainProgress(drainedId), Optional::isPresent)
+                                .orElseThrow()
+                                .getJobCount())
+                        .isEqualTo(1);
+            }
+            drainWorker(drainedId);
+            assertThat(listHolders(jobId)).hasSize(3);
+        }
+    }
+}
