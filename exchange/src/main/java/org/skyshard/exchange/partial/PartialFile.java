@@ -1,5 +1,6 @@
 package org.skyshard.exchange.partial;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
@@ -25,8 +26,10 @@ import org.skyshard.executor.api.FrameCodec;
  * A sealed partial result on the local disk: a file of frames, and beside it {@code NAME.index}, which is one frame
  * with a {@link PartialIndex} as its body. Both outlast the process. Neither is synced, so a power loss can damage those that the
  * operating system has not written back; their units then rerun. Every failure to read is CORRUPT_DATA.
+ *
+ * @param frames the contents of a file that was kept in memory for lack of disk space; {@code path} is then only its name
  */
-public record PartialFile(Path path, PartialIndex index) {
+public record PartialFile(Path path, PartialIndex index, @Nullable ByteString frames) {
     static final String INDEX_SUFFIX = ".index";
     static final int FORMAT_VERSION = 1;
 
@@ -46,7 +49,7 @@ public record PartialFile(Path path, PartialIndex index) {
                 throw new IOException("size is " + byteCount + ", expected "
                         + index.getPartial().getByteCount());
             }
-            return new PartialFile(path, index);
+            return new PartialFile(path, index, null);
         } catch (IOException e) {
             throw createReadFailure(path, e);
         }
@@ -108,6 +111,10 @@ public record PartialFile(Path path, PartialIndex index) {
     }
 
     private ByteString readExtent(int extent) {
+        if (frames != null) {
+            int offset = Math.toIntExact(index.getExtentOffsets(extent));
+            return frames.substring(offset, offset + index.getExtentLengths(extent));
+        }
         try (FileChannel file = DiskFiles.openChannel(path, IoClass.TEMPORARY, StandardOpenOption.READ)) {
             byte[] bytes = new byte[index.getExtentLengths(extent)];
             if (file.read(ByteBuffer.wrap(bytes), index.getExtentOffsets(extent)) != bytes.length) {

@@ -202,7 +202,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                         .addExtentOffsets(extent.offset())
                         .addExtentLengths(extent.length());
             }
-            scope.addFile(new PartialFile(sealedPath, index.build()));
+            scope.addFile(new PartialFile(sealedPath, index.build(), file instanceof ByteString.Output frames ? frames.toByteString() : null));
             path = null;
             return scope.setHolder(partial);
         } catch (IOException e) {
@@ -222,7 +222,10 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     private void appendToFile(Map<Integer, List<ByteString>> framesByPartition) {
         try {
-            if (file == null) {
+            if (file == null && scope.needsMemoryFiles()) {
+                path = Path.of(scope.createPartialName());
+                file = ByteString.newOutput();
+            } else if (file == null) {
                 path = scope.createPartialPath();
                 file = DiskFiles.newOutputStream(path, IoClass.TEMPORARY);
             }
@@ -242,7 +245,11 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         for (int index = 0; index < frames.size(); index++) {
             extent = extent.concat(frames.get(index));
             if (extent.size() >= MAXIMUM_EXTENT_BYTES || index == frames.size() - 1) {
-                scope.reserveDisk(extent.size());
+                if (file instanceof ByteString.Output) {
+ scope.reserveMemoryFile(fileByteCount, extent.size());
+} else {
+scope.reserveDisk(extent.size());
+}
                 extents.add(new Extent(partition, fileByteCount, extent.size()));
                 fileByteCount += extent.size();
                 // ByteString.writeTo would allocate a copy.
@@ -263,7 +270,10 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         fileLock.lock();
         try {
             drainBuffer(_ -> {});
-            if (path != null) {
+            if (path != null && file instanceof ByteString.Output) {
+ scope.getMemory().release(fileByteCount);
+ path = null;
+ } else if (path != null) {
                 QueryScope.deleteTree(path);
                 scope.reserveDisk(-fileByteCount);
                 path = null;

@@ -1,5 +1,9 @@
 package org.skyshard.exchange.partial;
 
+import org.skyshard.cluster.node.NodeRole;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -42,6 +46,7 @@ public final class QueryScope {
     private final QueryScopes owner;
     private final MemoryBudget memory;
     private final MemoryBudget outputMemory;
+    private final Map<String, PartialFile> memoryFiles = new ConcurrentHashMap<>();
     private final AtomicLong diskByteCount = new AtomicLong();
 
     QueryScope(QueryScopes owner, String queryId, boolean isJob, MemoryBudget memory, MemoryBudget outputMemory) {
@@ -114,6 +119,25 @@ public final class QueryScope {
                 .orElse(paths.getLast());
     }
 
+    /** A worker passes its work to another replica when its disk is full, but a coordinator's stages run nowhere else. */
+    boolean needsMemoryFiles() {
+        return owner.localNode.role() == NodeRole.COORDINATOR
+                && owner.fileStore.getAvailableBytes() < getMemoryFileLimit();
+    }
+
+    private long getMemoryFileLimit() {
+        return Math.min(memory.getLimitBytes(), Integer.MAX_VALUE);
+    }
+
+    /** Accounts for bytes that are appended to a file in memory, which already has {@code fileBytes}. */
+    void reserveMemoryFile(long fileBytes, long addedBytes) {
+        if (fileBytes + addedBytes > getMemoryFileLimit() || !memory.tryReserve(addedBytes)) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "the disk of " + owner.nodeId + " is full, and the query's output does not fit in its memory");
+        }
+    }
+
     Path createPartialPath() throws IOException {
         hasDirectory = true;
         return Files.createDirectories(getDirectory(owner.fileStore.chooseDataDirectory()))
@@ -121,8 +145,12 @@ public final class QueryScope {
     }
 
     void addFile(PartialFile file) throws IOException {
-        file.writeIndex();
-        owner.openFiles.put(file.path(), file);
+        if (file.frames() == null) {
+            file.writeIndex();
+            owner.openFiles.put(file.path(), file);
+        } else {
+            memoryFiles.put(file.path().toString(), file);
+        }
         hasSealedFiles = true;
     }
 
@@ -148,7 +176,7 @@ public final class QueryScope {
     }
 
     PartialFile getFile(String name) {
-        return owner.openFiles.get(findPath(name), PartialFile::openFile);
+        return Objects.requireNonNullElseGet(memoryFiles.get(name), () -> owner.openFiles.get(findPath(name), PartialFile::openFile));
     }
 
     /** Returns the part of {@code partial} whose files exist and pass {@code verification}, or the default instance. */
@@ -156,7 +184,7 @@ public final class QueryScope {
         List<Partial> intact = new ArrayList<>();
         for (String name : Partials.listFileNames(partial)) {
             try {
-                PartialFile file = PartialFile.openFile(findPath(name));
+                PartialFile file = Objects.requireNonNullElseGet(memoryFiles.get(name), () -> PartialFile.openFile(findPath(name)));
                 verification.accept(file);
                 intact.add(file.index().getPartial());
             } catch (SkyshardException e) {

@@ -1,5 +1,8 @@
 package org.skyshard.exchange.partial;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -53,13 +56,39 @@ class PartialDirectoriesTest {
                 .allSatisfy(disk -> assertThat(disk.resolve("partials/async")).isEmptyDirectory());
     }
 
+    @Test
+    void keepsACoordinatorsOutputInMemoryWhileItsDiskIsFull(@TempDir Path directory) {
+        QueryScopes scopes = openScopes(List.of(directory), 1, NodeRole.COORDINATOR, Long.MAX_VALUE);
+        QueryScope scope = scopes.addTask(JOB, false, () -> {});
+        List<ByteString> frames = IntStream.range(0, 20)
+                .mapToObj(index -> ByteString.copyFromUtf8(Character.toString('a' + index).repeat(1 << 20)))
+                .toList();
+        try (PartialWriter writer = new PartialWriter(scope, 2, false)) {
+            frames.forEach(frame -> writer.writeFrames(1, frame, 1, 0));
+            String name = writer.seal(Partial.newBuilder(), 0).getName();
+            assertThat(scopes.getFile(JOB.getId(), name).readPartition(1)).toIterable().isEqualTo(frames);
+        }
+        assertThat(directory.resolve("partials")).doesNotExist();
+        assertThat(scopes.getReservedMemoryBytes()).isEqualTo(20 << 20);
+
+        try (PartialWriter writer = new PartialWriter(scope, 2, false)) {
+            assertThatThrownBy(() -> Collections.nCopies(200, frames.getFirst()).forEach(frame -> writer.writeFrames(0, frame, 1, 0)))
+                    .hasMessageContaining("does not fit in its memory");
+        }
+        assertThat(scopes.getReservedMemoryBytes()).isEqualTo(20 << 20);
+    }
+
     private static QueryScopes openScopes(List<Path> disks, long incarnation) {
+        return openScopes(disks, incarnation, NodeRole.WORKER, 0);
+    }
+
+    private static QueryScopes openScopes(List<Path> disks, long incarnation, NodeRole role, long reservedBytes) {
         return new QueryScopes(
                 NodeConfiguration.createLocal(
-                        "worker-0", NodeRole.WORKER, disks.getFirst(), "", new Settings(Map.of())),
-                new NodeInfo("worker-0", NodeRole.WORKER, incarnation, "127.0.0.1", 0, "", 2, 0, ""),
+                        "node-0", role, disks.getFirst(), "", new Settings(Map.of())),
+                new NodeInfo("node-0", role, incarnation, "127.0.0.1", 0, "", 2, 0, ""),
                 null,
                 null,
-                new LocalFileStore(Lists.transform(disks, disk -> new DataDirectory(disk).prepareDirectories()), 0));
+                new LocalFileStore(Lists.transform(disks, disk -> new DataDirectory(disk).prepareDirectories()), reservedBytes));
     }
 }

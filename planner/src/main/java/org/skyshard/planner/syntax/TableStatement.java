@@ -20,12 +20,6 @@ public final class TableStatement {
         this.text = text;
     }
 
-    /** Returns whether {@code sql} begins as CREATE or DROP. Throws for an invalid token, as planning would. */
-    public static boolean isTableChange(String sql) {
-        TableStatement statement = new TableStatement(new QueryText(sql));
-        return statement.acceptWord("CREATE") || statement.acceptWord("DROP");
-    }
-
     /** Returns the statement's change and reduces {@code text} to the query that the statement runs. Returns null for a query. */
     public static @Nullable TableChange extractChange(QueryText text) {
         TableStatement statement = new TableStatement(text);

@@ -14,7 +14,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.api.RetryBudget;
-import org.skyshard.planner.syntax.TableStatement;
+import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -48,7 +48,7 @@ public final class SyncRoutes implements Routes {
         } catch (RedirectException redirect) {
             Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
             boolean needsPost = parameters.containsKey("UPLOAD")
-                    || TableStatement.isTableChange(parameters.getOrDefault("QUERY", ""));
+                    || TableChanges.findChange(parameters.getOrDefault("QUERY", "")).isPresent();
             call.redirectToServer(redirect.getBaseUrl(), needsPost ? null : parameters);
         }
     }
@@ -73,7 +73,7 @@ public final class SyncRoutes implements Routes {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
         event.setParameters(parameters);
         QueryParameters query = QueryParameters.parseParameters(parameters);
-        if (!call.getMethod().equals("POST") && TableStatement.isTableChange(query.sql())) {
+        if (!call.getMethod().equals("POST") && TableChanges.findChange(query.sql()).isPresent()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "CREATE TABLE and DROP TABLE need the method POST, but the request has " + call.getMethod());
