@@ -109,3 +109,11 @@ SELECT x / 2 FROM (VALUES (1), (3)) a (x) JOIN (VALUES (1.0), (3.0)) b (x) USING
 =VALUES (0.5), (1.5)
 SELECT x / 2 FROM (VALUES (1), (5)) a (x) LEFT JOIN (VALUES (1.0), (3.0)) b (x) USING (x)
 =VALUES (0.5), (2.5)
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id AS INTEGER)) MINUTE AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 20) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON d.t BETWEEN v.t AND v.t + INTERVAL '7' MINUTE
+=SELECT detection_id, v.visit_id FROM detection JOIN visit v ON detection_id BETWEEN v.visit_id * 20 AND v.visit_id * 20 + 7
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id AS INTEGER)) MINUTE AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 20) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON ABS(d.t - v.t) <= INTERVAL '7' MINUTE
+=SELECT detection_id, v.visit_id FROM detection JOIN visit v ON ABS(detection_id - v.visit_id * 20) <= 7
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id AS INTEGER)) MINUTE AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 20) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON d.t - v.t >= INTERVAL '7' MINUTE AND d.t - v.t <= INTERVAL '9' MINUTE
+=SELECT detection_id, v.visit_id FROM detection JOIN visit v ON detection_id - v.visit_id * 20 BETWEEN 7 AND 9
+SELECT o.object_id, t.name FROM object o JOIN TAP_UPLOAD.targets t ON o.object_id BETWEEN t.object_id - 129 AND t.object_id + 127
+SELECT o.object_id, t.name FROM object o JOIN TAP_UPLOAD.targets t ON ABS(o.object_id - t.object_id) <= 3

@@ -93,3 +93,5 @@ SELECT object_id, a, b, n, m FROM object o, LATERAL (SELECT flux * 2 AS a) s LEF
 SELECT object_id, n, x FROM object o CROSS JOIN LATERAL (SELECT COUNT(*) AS n FROM detection d WHERE d.object_id = o.object_id HAVING COUNT(*) < 3) s LEFT JOIN LATERAL (SELECT n + 1 AS x WHERE flags > 3) t ON TRUE
 SELECT object_id FROM object o WHERE EXISTS (SELECT COUNT(*) AS flags FROM detection d WHERE d.object_id = o.object_id HAVING COUNT(*) < flags)
 =SELECT object_id FROM object o WHERE (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) < flags
+SELECT object_id, (tract, class) IN (SELECT tract, class FROM object WHERE flags = 1 AND ra < 50) FROM object WHERE (tract, flags) NOT IN (SELECT visit_id, MOD(detection_id, 8) FROM detection WHERE mjd < 60020)
+=SELECT object_id, (SELECT CASE WHEN BOOL_OR(o.tract = s.tract AND o.class = s.class) THEN TRUE WHEN BOOL_OR((o.tract = s.tract AND o.class = s.class) IS NULL) THEN NULL ELSE FALSE END FROM object s WHERE flags = 1 AND ra < 50) FROM object o WHERE NOT EXISTS (SELECT 1 FROM detection WHERE mjd < 60020 AND (tract = visit_id AND flags = MOD(detection_id, 8)) IS NOT FALSE)

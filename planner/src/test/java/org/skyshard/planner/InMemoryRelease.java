@@ -202,7 +202,8 @@ public final class InMemoryRelease {
                     table.getNumber(row, table.schema().decColumn()),
                     overlapDegrees);
             for (long other = 0; other < chunks.size(); other++) {
-                if (other != cell && Healpix.mayIntersect(margin, chunkOrder, other, 10)) {
+                // As in a load, a margin of 0 stores no overlap.
+                if (overlapDegrees > 0 && other != cell && Healpix.mayIntersect(margin, chunkOrder, other, 10)) {
                     chunks.get((int) other).overlaps().get(name).add(row);
                 }
             }

@@ -17,6 +17,7 @@ import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
@@ -36,6 +37,8 @@ class PlanShapeTest implements PlanningContext {
                     scaleTable("object", OBJECT_COUNT),
                     scaleTable("detection", 50 * OBJECT_COUNT),
                     scaleTable("visit", 2_000_000)));
+
+    private double displacedCopyCount;
 
     /** Keeps the test catalog's small domains, and makes the other columns as varied as the table is large. */
     private static TableSchema scaleTable(String name, long rowCount) {
@@ -113,6 +116,10 @@ class PlanShapeTest implements PlanningContext {
             C | with overlap | SELECT a.ra FROM object a, object b WHERE DISTANCE(a.ra, a.dec, b.ra, b.dec) / (a.radius + b.radius) < 0.1
             C | with overlap | SELECT a.ra FROM object a, object b WHERE ROUND(DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600) < 5 OR (a.flags = 1 AND DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.01)
             C | interval index | SELECT a.mjd FROM detection a JOIN detection b USING (object_id) WHERE ABS(a.mjd - b.mjd) < 1
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON d.t BETWEEN v.t AND v.t + 1
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON ABS(d.t - v.t) < INTERVAL '1' MINUTE
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON TIMESTAMP_TO_MJD(d.t) > TIMESTAMP_TO_MJD(v.t)
+            C | interval index | SELECT v.ra FROM object o JOIN visit v ON o.object_id BETWEEN v.visit_id - 5 AND v.visit_id + 5
             C C S | PartialLimit 5 | SELECT TOP 5 a.ra, b.mjd FROM object a, detection b
             C S | Filter | SELECT ra FROM object QUALIFY RANK() OVER (ORDER BY flux) <= 3
             C | ParentKeyJoin INNER | SELECT ra FROM object o WHERE EXISTS (SELECT 1 FROM detection a, detection b WHERE a.object_id = o.object_id AND b.object_id = o.object_id AND a.band < b.band)
@@ -174,6 +181,40 @@ class PlanShapeTest implements PlanningContext {
                                 .flatMap(stage -> stage.getConstraintsList().stream())
                                 .anyMatch(ScanConstraint::hasOwnIds))
                 .isEqualTo(expectedLookup);
+    }
+
+    @Test
+    void comparesOnlyRowsWithNullsInTheNestedLoopsOfNotIn() {
+        String sql = "SELECT ra FROM object WHERE (tract, flux) NOT IN (SELECT tract, flux FROM mydb.m)";
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(stage -> Stages.streamNodes(stage.getRoot())))
+                .filteredOn(node -> node.hasFilter()
+                        && node.getFilter().getCondition().getCall().getFunction() == Function.OR)
+                .hasSizeGreaterThanOrEqualTo(2)
+                .allSatisfy(node -> assertThat(
+                                node.getFilter().getCondition().getCall().getArgumentsList())
+                        .allMatch(test -> test.getCall().getFunction() == Function.IS_NULL));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TAP_UPLOAD.targets, 0, true",
+        "TAP_UPLOAD.targets, 1e6, false",
+        "mydb.m, 10, true",
+        "mydb.m, 200, false"
+    })
+    void routesPositionsOnlyToChildrenNearTheirChunks(String table, double copyCount, boolean expectedRouting) {
+        displacedCopyCount = copyCount;
+        String sql =
+                "SELECT d.mjd FROM detection d JOIN " + table + " t ON DISTANCE(t.ra + 1, t.dec, d.ra, d.dec) < 0.0003";
+        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream().anyMatch(Stages::hasChunkOutput))
+                .isEqualTo(expectedRouting);
+    }
+
+    @Override
+    public double estimateDisplacedCopies(String table) {
+        return displacedCopyCount;
     }
 
     @Test

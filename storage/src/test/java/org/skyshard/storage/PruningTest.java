@@ -84,6 +84,24 @@ class PruningTest {
     }
 
     @Test
+    void estimatesTheChunksThatDisplacedRowsAdd() {
+        Random random = new Random(1);
+        double addedCount = 0;
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            List<SkyRegion> point = List.of(
+                    new Cone(random.nextDouble(360), Math.toDegrees(Math.asin(random.nextDouble(-1, 1))), 1e-6));
+            addedCount += pruner.findRegionChunks(new RowConstraint.Regions("epoch", point))
+                            .getCardinality()
+                    - pruner.findRegionChunks(new RowConstraint.Regions("star", point))
+                            .getCardinality();
+        }
+
+        assertThat(addedCount).isPositive();
+        assertThat(pruner.estimateDisplacedChunks("epoch")).isBetween(addedCount / 1000 / 2, addedCount / 1000 * 2);
+        assertThat(pruner.estimateDisplacedChunks("star")).isZero();
+    }
+
+    @Test
     void keepsEveryRowOfASample() {
         RowSample sample = new RowSample(3, 0.1, 64);
         Map<Integer, List<Slice>> slices = checkConstraint(

@@ -19,6 +19,7 @@ import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.storage.pruning.ChunkPruner;
 
 /** Resolves the names of one query, and pins what they denote in {@code sources}. Non-empty {@code earlierVersions} take precedence. */
 record QueryContext(
@@ -129,6 +130,12 @@ record QueryContext(
                         .mapToInt(NodeInfo::coreCount)
                         .max()
                         .orElse(1);
+    }
+
+    @Override
+    public double estimateDisplacedCopies(String table) {
+        return ChunkPruner.getInstance(sources.getManifests().getManifest(table))
+                .estimateDisplacedChunks(table);
     }
 
     @Override

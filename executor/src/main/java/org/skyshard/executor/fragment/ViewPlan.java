@@ -161,8 +161,8 @@ final class ViewPlan {
         int sourceColumn = traceColumn(view, column);
         return isScan(source, Scan.Source.SLICE)
                 && sourceColumn != NO_COLUMN
-// The row ID follows the stored columns.
-&& sourceColumn < source.getScan().getColumnsCount()
+                // The row ID follows the stored columns.
+                && sourceColumn < source.getScan().getColumnsCount()
                 && source.getScan().getColumns(sourceColumn)
                         == context.getIdColumn(source.getScan().getTable());
     }

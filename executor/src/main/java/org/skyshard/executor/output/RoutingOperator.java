@@ -34,6 +34,9 @@ public final class RoutingOperator implements Operator {
     /** Rows are routed in large blocks, since each block writes a batch for each chunk and searches each ID index page. */
     private static final long MAXIMUM_BLOCK_BYTES = 64 << 20;
 
+    private static final int MAXIMUM_ROUTE_COUNT = 1 << 21;
+    private static final int CIRCLES_PER_STEP = 256;
+
     private final ChunkRouting routing;
     /** 0 for a CHUNK output. */
     private final int groupCount;
@@ -74,14 +77,24 @@ public final class RoutingOperator implements Operator {
             // The chunk is in the high half of a route, and the row in the low half.
             LongArrayList routes = new LongArrayList(rows.rowCount());
             ChunkRouter router = routing.hasChunkColumn() ? RoutingOperator::readRoutes : context.getChunkRouter();
-            router.routeRows(routing, rows, (row, chunk) -> {
-                if (routes.size() % Batch.TARGET_ROW_COUNT == 0) {
-                    context.checkCancelled();
+            // A circle can reach any number of chunks, so its routes are written before they outgrow the block.
+            int stepRowCount = routing.hasCircle() && !routing.hasChunkColumn() ? CIRCLES_PER_STEP : rows.rowCount();
+            for (int start = 0; start < rows.rowCount(); start += stepRowCount) {
+                int firstRow = start;
+                int count = Math.min(stepRowCount, rows.rowCount() - start);
+                router.routeRows(
+                        routing, count == rows.rowCount() ? rows : Batches.slice(rows, start, count), (row, chunk) -> {
+                            if (routes.size() % Batch.TARGET_ROW_COUNT == 0) {
+                                context.checkCancelled();
+                            }
+                            routes.add((long) chunk << Integer.SIZE | (firstRow + row));
+                        });
+                if (routes.size() >= MAXIMUM_ROUTE_COUNT || start + count == rows.rowCount()) {
+                    Arrays.sort(routes.elements(), 0, routes.size());
+                    writeRoutes(rows, routes, groupCount == 0 ? null : new LowerChunks(rows.rowCount(), routes));
+                    routes.clear();
                 }
-                routes.add((long) chunk << Integer.SIZE | row);
-            });
-            Arrays.sort(routes.elements(), 0, routes.size());
-            writeRoutes(rows, routes, groupCount == 0 ? null : new LowerChunks(rows.rowCount(), routes));
+            }
             routedRowCount += rows.rowCount();
         }
         memory.close();

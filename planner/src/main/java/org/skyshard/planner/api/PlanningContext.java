@@ -38,6 +38,14 @@ public interface PlanningContext {
         throw new SkyshardException(ErrorCode.INVALID_QUERY, "unknown table " + schemaName + "." + tableName);
     }
 
+    /**
+     * Returns the mean number of chunks that may hold a row of a pinned child table at a given position only because their rows
+     * lie outside their cells, as orphans and the children of distant parents do.
+     */
+    default double estimateDisplacedCopies(String table) {
+        return 0;
+    }
+
     /** Returns the heap size of the smallest worker. */
     default long getWorkerMemoryBytes() {
         return Long.MAX_VALUE;

@@ -154,8 +154,9 @@ public record Geometry(
         if (shape == GeometryType.POLYGON) {
             return new Call(Function.POLYGON_AREA, ValueType.DOUBLE, components);
         }
-        Scalar sine =
-                apply(Function.SIN, apply(Function.RADIANS, apply(Function.MULTIPLY, getRadius(), Constant.of(0.5))));
+        Scalar radius = Scalars.createCase(
+                isAtMost(HALF_TURN, getRadius()), HALF_TURN, isAtMost(getRadius(), ZERO), ZERO, getRadius());
+        Scalar sine = apply(Function.SIN, apply(Function.RADIANS, apply(Function.MULTIPLY, radius, Constant.of(0.5))));
         return apply(Function.MULTIPLY, apply(Function.MULTIPLY, sine, sine), Constant.of(360 * 360 / Math.PI));
     }
 
@@ -185,7 +186,7 @@ public record Geometry(
                 apply(Function.ADD, outer.components.get(0), HALF_TURN),
                 apply(Function.NEGATE, outer.components.get(1)));
         return Scalars.conjoin(
-                Scalars.negate(testContainsPosition(antipode)),
+                Scalars.disjoin(isAtMost(HALF_TURN, outer.getRadius()), Scalars.negate(testContainsPosition(antipode))),
                 isAtMost(apply(Function.SUBTRACT, HALF_TURN, outer.getRadius()), computeEdgeDistance(antipode)));
     }
 

@@ -19,14 +19,18 @@ final class PolygonCentroid {
     private static final int DIMENSIONS = 3;
     private static final Constant ZERO = Constant.of(0.0);
 
+    /** The apex of the triangles that give the orientation: a unit vector whose antipode is no likely vertex. */
+    private static final List<Scalar> APEX =
+            List.of(Constant.of(12.0 / 25), Constant.of(15.0 / 25), Constant.of(16.0 / 25));
+
     private PolygonCentroid() {}
 
-    /** Returns ra and dec, for vertices in either direction whose mean lies in the centroid's hemisphere. */
+    /** Returns ra and dec, for vertices in either direction. */
     static List<Scalar> computePosition(List<Scalar> vertices) {
         List<List<Scalar>> points = new ArrayList<>();
         for (int index = 0; index < vertices.size(); index += 2) {
-            Scalar ra = apply(Function.RADIANS, vertices.get(index));
-            Scalar dec = apply(Function.RADIANS, vertices.get(index + 1));
+            Scalar ra = apply(Function.RADIANS, Simplifier.simplify(vertices.get(index)));
+            Scalar dec = apply(Function.RADIANS, Simplifier.simplify(vertices.get(index + 1)));
             Scalar cosine = apply(Function.COS, dec);
             points.add(List.of(
                     multiply(cosine, apply(Function.COS, ra)),
@@ -34,7 +38,7 @@ final class PolygonCentroid {
                     apply(Function.SIN, dec)));
         }
         List<Scalar> moment = Collections.nCopies(DIMENSIONS, ZERO);
-        List<Scalar> vertexSum = moment;
+        Scalar halfArea = ZERO;
         for (int index = 0; index < points.size(); index++) {
             List<Scalar> start = points.get(index);
             List<Scalar> end = points.get((index + 1) % points.size());
@@ -54,9 +58,16 @@ final class PolygonCentroid {
                             Function.ADD,
                             computeCrossProduct(combine(Function.SUBTRACT, start, points.getFirst()), chord),
                             scale(normal, excess)));
-            vertexSum = combine(Function.ADD, vertexSum, start);
+            halfArea = apply(
+                    Function.ADD,
+                    halfArea,
+                    apply(
+                            Function.ATAN2,
+                            computeDotProduct(APEX, normal),
+                            computeDotProduct(combine(Function.ADD, start, APEX), combine(Function.ADD, end, APEX))));
         }
-        List<Scalar> center = scale(moment, apply(Function.SIGN, computeDotProduct(moment, vertexSum)));
+        // The moment is that of the area left of the edges, which is the interior if it is less than a hemisphere.
+        List<Scalar> center = scale(moment, apply(Function.SIGN, apply(Function.SIN, halfArea)));
         Scalar ra = apply(Function.DEGREES, apply(Function.ATAN2, center.get(1), center.get(0)));
         Scalar projected = apply(Function.SQRT, computeDotProduct(center.subList(0, 2), center));
         return List.of(

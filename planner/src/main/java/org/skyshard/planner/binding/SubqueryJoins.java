@@ -179,9 +179,7 @@ final class SubqueryJoins {
     }
 
     private Scalar computeUnknownRow(DeferredValue.Any any, Relation subquery, Scalar match) {
-        boolean neverNull =
-                any.operands().stream().allMatch(value -> Nullability.isNeverNull(builder.getRelation(), value))
-                        && any.outputs().stream().allMatch(value -> Nullability.isNeverNull(subquery, value));
+
         List<Scalar> conjuncts = new ArrayList<>(List.of(createPredicate(Function.IS_NULL, match)));
         // An unequal pair makes the rows unequal, so the pairs without NULLs are join keys.
         for (int index = 0;
@@ -193,7 +191,25 @@ final class SubqueryJoins {
                 conjuncts.add(createPredicate(Function.EQUAL, operand, output));
             }
         }
-        return neverNull ? Constant.FALSE : computeExists(Relations.filter(subquery, Scalars.conjoin(conjuncts)));
+        // A comparison is NULL only if one of its two rows has a NULL, so each join reads only such rows of one input.
+        List<Scalar> results = new ArrayList<>();
+        for (Scalar hasNull :
+                List.of(testAnyNull(builder.getRelation(), any.operands()), testAnyNull(subquery, any.outputs()))) {
+            if (!hasNull.equals(Constant.FALSE)) {
+                results.add(computeExists(
+                        Relations.filter(subquery, Scalars.conjoin(hasNull, Scalars.conjoin(conjuncts)))));
+            }
+        }
+        return Scalars.combine(Function.OR, results);
+    }
+
+    private static Scalar testAnyNull(Relation relation, List<Scalar> values) {
+        return Scalars.combine(
+                Function.OR,
+                values.stream()
+                        .filter(value -> !Nullability.isNeverNull(relation, value))
+                        .map(value -> createPredicate(Function.IS_NULL, value))
+                        .toList());
     }
 
     private static Relation limitIfUncorrelated(Relation subquery, long limit) {

@@ -15,9 +15,11 @@ public final class ChunkMaps {
         releasesByTable.put(table.name(), release);
     }
 
-    /** Returns true if the tables have the same chunks, whose overlap margin is at least {@code degrees}. */
+    /** Returns true if the tables have the same chunks, whose overlap margin is at least {@code degrees}. Without a margin, even equal positions can be in different chunks, as at a pole. */
     public boolean hasOverlap(TableSchema first, TableSchema second, double degrees) {
-        return hasSameChunks(first, second) && degrees <= getRelease(first).overlapDegrees();
+        return hasSameChunks(first, second)
+                && getRelease(first).overlapDegrees() > 0
+                && degrees <= getRelease(first).overlapDegrees();
     }
 
     /** Returns true if the relation scans a stored result, or chunks other than those of {@code table}. */

@@ -12,6 +12,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 
 /**
@@ -23,6 +24,9 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
     private static final double DIFFERENCE_SLACK = 1e-9;
     /** Integers of at most this magnitude, and their differences, are exact as DOUBLE. */
     private static final double MAXIMUM_EXACT_INTEGER = 0x1p52;
+
+    /** Covers the rounding errors of a sum of integers that are converted to DOUBLE, relative to their magnitudes. */
+    private static final double CONVERSION_SLACK = 0x1p-50;
 
     /** The condition {@code smaller <= larger}. */
     private record Inequality(Scalar smaller, Scalar larger) {
@@ -42,8 +46,8 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
         for (Scalar conjunct : Scalars.getConjuncts(join.condition())) {
             if (conjunct instanceof Call call
                     && call.arguments().size() == 2
-                    && Types.isNumeric(call.getArgument(0).type())
-                    && !Failures.canFail(join, call)) {
+                    && (Types.isNumeric(call.getArgument(0).type())
+                            || call.getArgument(0).type() == ValueType.TIMESTAMP)) {
                 switch (call.function()) {
                     case LESS, LESS_OR_EQUAL ->
                         addInequalities(join, call.getArgument(0), call.getArgument(1), inequalities);
@@ -82,45 +86,81 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
     /** Adds the inequality, and those that it implies if it bounds a difference, as in {@code ABS(a - b) < 1}. */
     private static void addInequalities(
             Relation.Join join, Scalar smaller, Scalar larger, List<Inequality> inequalities) {
-        inequalities.add(new Inequality(toDouble(smaller), toDouble(larger)));
-        Call magnitude = Scalars.matchCall(Scalars.removeWideningCasts(smaller), Function.ABS);
-        Call bounded = matchDifference(join, magnitude == null ? smaller : magnitude.getArgument(0));
-        if (bounded != null) {
-            double maximum = ValueRange.derive(join, larger).maximum();
-            addDifference(bounded.arguments(), maximum, inequalities);
-            if (magnitude != null) {
-                addDifference(bounded.arguments().reversed(), maximum, inequalities);
-            }
+
+        Scalar lowerBound = createBound(join, smaller, -1);
+        Scalar upperBound = createBound(join, larger, 1);
+        if (lowerBound != null && upperBound != null) {
+            inequalities.add(new Inequality(lowerBound, upperBound));
         }
-        Call bounding = matchDifference(join, larger);
-        if (bounding != null) {
-            addDifference(
-                    bounding.arguments().reversed(),
-                    -ValueRange.derive(join, smaller).minimum(),
-                    inequalities);
-        }
+        addDifferences(join, smaller, ValueRange.derive(join, larger).maximum(), false, inequalities);
+        addDifferences(join, larger, -ValueRange.derive(join, smaller).minimum(), true, inequalities);
     }
 
-    private static void addDifference(List<Scalar> operands, double maximum, List<Inequality> inequalities) {
-        if (Double.isFinite(maximum)) {
+    /** Adds the inequalities that follow if {@code value}, or with {@code negated} its negation, is a difference of at most {@code maximum}. */
+    private static void addDifferences(
+            Relation.Join join, Scalar value, double maximum, boolean negated, List<Inequality> inequalities) {
+        if (!Double.isFinite(maximum) || !(Scalars.removeWideningCasts(value) instanceof Call call)) {
+            return;
+        }
+        Scalar first = call.getArgument(0);
+        Scalar last = call.arguments().getLast();
+        if (call.function() == Function.ABS && !negated) {
+            addDifferences(join, first, maximum, false, inequalities);
+            addDifferences(join, first, maximum, true, inequalities);
+        } else if (call.function() == Function.DIVIDE
+                && call.type() == ValueType.DOUBLE
+                && Constant.getNumber(last) >= 1
+                && Math.abs(maximum) >= Double.MIN_NORMAL) {
+            // A difference of timestamps is one of microseconds, divided by the length of a day.
+            addDifferences(join, first, maximum * Constant.getNumber(last), negated, inequalities);
+        } else if (call.function() == Function.SUBTRACT
+                && !Failures.canFail(join, first)
+                && !Failures.canFail(join, last)) {
+            Scalar minuend = toDouble(negated ? last : first);
+            Scalar subtrahend = toDouble(negated ? first : last);
             Constant offset = Constant.of(maximum + Math.abs(maximum) * DIFFERENCE_SLACK);
+            boolean isExact = call.type() == ValueType.DOUBLE
+                    || call.arguments().stream()
+                            .allMatch(
+                                    operand -> ValueRange.derive(join, operand).isWithin(MAXIMUM_EXACT_INTEGER));
             inequalities.add(new Inequality(
-                    toDouble(operands.getFirst()), Scalars.apply(Function.ADD, toDouble(operands.getLast()), offset)));
+                    minuend,
+                    isExact
+                            ? Scalars.apply(Function.ADD, subtrahend, offset)
+                            : computeWithSlack(Function.ADD, subtrahend, offset, 1)));
         }
     }
 
-    private static @Nullable Call matchDifference(Relation.Join join, Scalar value) {
-        Call difference = Scalars.matchCall(Scalars.removeWideningCasts(value), Function.SUBTRACT);
-        return difference != null
-                        && (difference.type() == ValueType.DOUBLE
-                                || difference.arguments().stream()
-                                        .allMatch(operand ->
-                                                ValueRange.derive(join, operand).isWithin(MAXIMUM_EXACT_INTEGER)))
-                ? difference
+    /**
+     * Returns a DOUBLE that cannot fail, and is at most the value for {@code direction} -1, or at least the value for 1; null if there
+     * is none. It is computed for every row, so an integer sum that may overflow is replaced.
+     */
+    private static @Nullable Scalar createBound(Relation.Join join, Scalar value, int direction) {
+        if (!Failures.canFail(join, value)) {
+            return toDouble(value);
+        }
+        return Scalars.removeWideningCasts(value) instanceof Call call
+                        && (call.function() == Function.ADD || call.function() == Function.SUBTRACT)
+                        && call.arguments().stream().noneMatch(operand -> Failures.canFail(join, operand))
+                ? computeWithSlack(
+                        call.function(), toDouble(call.getArgument(0)), toDouble(call.getArgument(1)), direction)
                 : null;
     }
 
+    private static Scalar computeWithSlack(Function function, Scalar first, Scalar second, int direction) {
+        Scalar magnitude =
+                Scalars.apply(Function.ADD, Scalars.apply(Function.ABS, first), Scalars.apply(Function.ABS, second));
+        return Simplifier.simplify(Scalars.apply(
+                Function.ADD,
+                Scalars.apply(function, first, second),
+                Scalars.apply(Function.MULTIPLY, magnitude, Constant.of(direction * CONVERSION_SLACK))));
+    }
+
     private static Scalar toDouble(Scalar value) {
-        return Scalars.cast(value, ValueType.DOUBLE);
+        return Scalars.cast(
+                value.type() == ValueType.TIMESTAMP
+                        ? Call.of(Function.TIMESTAMP_MICROSECONDS, ValueType.BIGINT, value)
+                        : value,
+                ValueType.DOUBLE);
     }
 }

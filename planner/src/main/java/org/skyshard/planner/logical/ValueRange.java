@@ -21,6 +21,9 @@ public record ValueRange(double minimum, double maximum) {
     /** Exceeds the magnitude of the natural logarithm of every finite DOUBLE. */
     private static final double MAXIMUM_LOGARITHM = 750;
 
+    /** Exceeds the distance from 1970 of every timestamp in the years 1 to 9999. */
+    private static final double MAXIMUM_MICROSECONDS = 3e17;
+
     /** Derives the bounds from column statistics. They hold up to rounding errors of a few ulps. */
     public static ValueRange derive(Relation relation, Scalar value) {
         if (!Types.isNumeric(value.type())) {
@@ -112,6 +115,7 @@ public record ValueRange(double minimum, double maximum) {
             case CAST -> Types.isInteger(call.type()) ? first.roundOutward() : UNBOUNDED;
             case SIN, COS, SIGN -> enclose(-1, 1);
             case DISTANCE -> enclose(0, 180);
+            case TIMESTAMP_MICROSECONDS -> enclose(-MAXIMUM_MICROSECONDS, MAXIMUM_MICROSECONDS);
             case FRAME_LONGITUDE -> enclose(0, 360);
             case FRAME_LATITUDE -> enclose(-90, 90);
             case RADIANS -> first.multiply(enclose(Math.PI / 180));

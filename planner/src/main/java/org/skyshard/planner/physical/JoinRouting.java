@@ -37,6 +37,9 @@ final class JoinRouting {
     /** A radius of half a degree. */
     private static final double MAXIMUM_ADDED_COPIES_PER_ROW = 4;
 
+    /** On the workers, each copy of a row lists the row's other chunks, so the bytes grow with the square of this count. */
+    private static final double MAXIMUM_DISPLACED_COPIES_PER_ROW = 32;
+
     /** {@code values} of the build side are an ID of {@code table}, or the center of a circle of {@code radius} degrees. */
     private record Target(TableSchema table, List<Scalar> values, double radius) {
         ChunkRouting createRouting(Fragment rows, Map<Scalar, Column> computed) {
@@ -80,7 +83,7 @@ final class JoinRouting {
         if (!isLargeClientTable && (isPruned() || !dropsUnmatchedRows() || rowCount > MAXIMUM_COMPUTED_ROWS)) {
             return null;
         }
-        Target target = findTarget(MAXIMUM_ADDED_COPIES);
+        Target target = findTarget(MAXIMUM_ADDED_COPIES, Math.max(1, MAXIMUM_ADDED_COPIES / rowCount));
         if (target == null) {
             return null;
         }
@@ -99,7 +102,7 @@ final class JoinRouting {
         if (isPruned() && buildBytes <= stages.getOptions().broadcastBytes()) {
             return null;
         }
-        Target target = findTarget(rowCount * MAXIMUM_ADDED_COPIES_PER_ROW);
+        Target target = findTarget(rowCount * MAXIMUM_ADDED_COPIES_PER_ROW, MAXIMUM_DISPLACED_COPIES_PER_ROW);
         if (target == null || !chunkMaps.scansOtherStorage(inputs.join().right(), target.table())) {
             return null;
         }
@@ -138,7 +141,7 @@ final class JoinRouting {
                 : node instanceof Relation.Scan scan && scan.table().kind() == TableKind.ATTACHED;
     }
 
-    private @Nullable Target findTarget(double maximumAddedCopies) {
+    private @Nullable Target findTarget(double maximumAddedCopies, double maximumDisplacedCopiesPerRow) {
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = probe.findSource(key.left());
             if (source != null && probe.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
@@ -152,7 +155,8 @@ final class JoinRouting {
                 || source == null
                 || !source.inSlice()
                 || radius >= 90
-                || rowCount * Math.PI * radius * radius / CHUNK_SQUARE_DEGREES > maximumAddedCopies) {
+                || rowCount * Math.PI * radius * radius / CHUNK_SQUARE_DEGREES > maximumAddedCopies
+                || stages.estimateDisplacedCopies(source.table()) > maximumDisplacedCopiesPerRow) {
             return null;
         }
         return new Target(

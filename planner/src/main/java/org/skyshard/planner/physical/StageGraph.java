@@ -2,6 +2,8 @@ package org.skyshard.planner.physical;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
@@ -58,6 +60,10 @@ final class StageGraph {
 
     int getWorkerCount() {
         return Math.max(1, context.getWorkerCount());
+    }
+
+    double estimateDisplacedCopies(TableSchema table) {
+        return table.kind() == TableKind.CHILD ? context.estimateDisplacedCopies(table.name()) : 0;
     }
 
     int getCoreCount() {

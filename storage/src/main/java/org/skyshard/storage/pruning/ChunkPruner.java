@@ -29,6 +29,7 @@ public final class ChunkPruner {
     private final Map<String, RoaringBitmap> occupiedChunks = new HashMap<>();
 
     private final Map<String, ChunkTree> trees = new HashMap<>();
+    private final Map<String, Double> displacedChunkCounts = new HashMap<>();
 
     public ChunkPruner(ReleaseManifest manifest) {
         this.manifest = manifest;
@@ -57,6 +58,7 @@ public final class ChunkPruner {
         }
         occupiedChunks.values().forEach(RoaringBitmap::runOptimize);
         builders.forEach((table, builder) -> trees.put(table, builder.build()));
+        trees.forEach((table, tree) -> displacedChunkCounts.put(table, tree.computeExcessCoverage()));
     }
 
     /** Returns a cached pruner. */
@@ -98,6 +100,11 @@ public final class ChunkPruner {
         }
         chunks.and(getOccupiedChunks(constraint.table()));
         return chunks;
+    }
+
+    /** Returns the mean number of chunks that a position selects only because rows of the table lie outside their cells. */
+    public double estimateDisplacedChunks(String table) {
+        return displacedChunkCounts.getOrDefault(table, 0.0);
     }
 
     private void removeChunksOutsideRange(RowConstraint.Range range, RoaringBitmap chunks) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.sky.DegreeMath;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.sky.SkyRegion;
@@ -82,6 +83,22 @@ final class ChunkTree {
         while (levels.getLast().length > 1) {
             levels.add(computeRadii(levels.size(), leaves));
         }
+    }
+
+    /** Returns the total area by which the chunks' circles exceed those of their cells, as a multiple of the sky's. */
+    double computeExcessCoverage() {
+        double[] leaves = levels.getFirst();
+        double coverage = 0;
+        for (int chunk = 0; chunk < leaves.length; chunk++) {
+            double cellRadius = Healpix.getCellRadius(cells.orders[chunk]);
+            coverage += leaves[chunk] > cellRadius ? getSkyFraction(leaves[chunk]) - getSkyFraction(cellRadius) : 0;
+        }
+        return coverage;
+    }
+
+    private static double getSkyFraction(double radius) {
+        double sine = DegreeMath.sin(Math.min(180, radius) / 2);
+        return sine * sine;
     }
 
     /** May add chunks without rows. */

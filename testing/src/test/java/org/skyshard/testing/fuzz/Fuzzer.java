@@ -36,6 +36,8 @@ final class Fuzzer {
         /** The answer is right and has rows. */
         PASSED,
         PASSED_EMPTY,
+        /** The uses of an input whose rows SQL does not determine agree with each other. */
+        PASSED_CONSISTENT,
         /** DuckDB's answer changes with its optimizer off, to one that equals the engine's. */
         PASSED_WITHOUT_REFERENCE_OPTIMIZER,
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
@@ -92,6 +94,13 @@ final class Fuzzer {
                 .as("outcomes; the output has the minimized queries")
                 .doesNotContainKeys(Outcome.WRONG_ANSWER, Outcome.ENGINE_FAILED);
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() / 2);
+        assertThat(counts.get(Outcome.PASSED_CONSISTENT))
+                .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
+    }
+
+    /** Returns the number of queries of {@link ConsistencyGenerator} that follow the others in each round. */
+    private int getConsistencyQueryCount() {
+        return Math.ceilDiv(options.queriesPerRound(), 4);
     }
 
     private final class Round {
@@ -117,7 +126,10 @@ final class Fuzzer {
         void runQueries() throws InterruptedException, ExecutionException {
             try (ExecutorService executor =
                     Executors.newFixedThreadPool(engine.getClientCount(options.threadCount()))) {
-                List<Callable<Object>> tasks = IntStream.range(0, options.queriesPerRound())
+                List<Callable<Object>> tasks = IntStream.concat(
+                                IntStream.range(0, options.queriesPerRound()),
+                                IntStream.range(0, getConsistencyQueryCount())
+                                        .map(index -> 2 * options.queriesPerRound() + index))
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -136,7 +148,8 @@ final class Fuzzer {
                 query = generateQuery(index, Set.of(), new ArrayList<>());
                 verdict = checkQuery(query, false);
             }
-            counts.merge(verdict.outcome(), 1, Integer::sum);
+            boolean isConsistent = isConsistencyQuery(index) && verdict.outcome() == Outcome.PASSED;
+            counts.merge(isConsistent ? Outcome.PASSED_CONSISTENT : verdict.outcome(), 1, Integer::sum);
             if (verdict.outcome() == Outcome.PASSED || verdict.outcome() == Outcome.PASSED_EMPTY) {
                 return;
             }
@@ -162,7 +175,15 @@ final class Fuzzer {
         }
 
         private GeneratedQuery generateQuery(int index, Set<Long> simplifiedIds, List<Long> visitedIds) {
-            return QueryGenerator.generate(catalog, new Choices(seed << 32 | index, simplifiedIds, visitedIds));
+            Choices choices = new Choices(seed << 32 | index, simplifiedIds, visitedIds);
+            return isConsistencyQuery(index)
+                    ? ConsistencyGenerator.generate(catalog, choices)
+                    : QueryGenerator.generate(catalog, choices);
+        }
+
+        /** The lower indexes are those of the other queries and their replacements. */
+        private boolean isConsistencyQuery(int index) {
+            return index >= 2 * options.queriesPerRound();
         }
 
         /** Simplifies one decision after another, and keeps each simplification under which the failure remains. */

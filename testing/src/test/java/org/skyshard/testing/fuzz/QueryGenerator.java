@@ -36,7 +36,7 @@ final class QueryGenerator {
         }
     }
 
-    private QueryGenerator(FuzzCatalog catalog) {
+    QueryGenerator(FuzzCatalog catalog) {
         this.catalog = catalog;
         regions = new RegionGenerator(catalog);
     }

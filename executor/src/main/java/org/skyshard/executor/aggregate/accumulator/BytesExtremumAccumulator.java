@@ -1,6 +1,9 @@
 package org.skyshard.executor.aggregate.accumulator;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
@@ -8,6 +11,7 @@ import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedBytes;
 import org.skyshard.executor.aggregate.state.StateReader;
@@ -20,6 +24,9 @@ final class BytesExtremumAccumulator implements Accumulator {
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int PREFIX_BYTES = 7;
 
+    /** Groups and results share the array of a longer value. */
+    private static final int MAXIMUM_COPIED_BYTES = 64;
+
     private final DataType type;
     private final int direction;
     private byte[][] extrema = new byte[0][];
@@ -28,6 +35,7 @@ final class BytesExtremumAccumulator implements Accumulator {
     private long[] prefixes = new long[0];
 
     private long valueBytes;
+    private byte[] lastMergedValue = new byte[0];
 
     BytesExtremumAccumulator(DataType type, boolean maximum) {
         this.type = type;
@@ -77,17 +85,31 @@ final class BytesExtremumAccumulator implements Accumulator {
     @Override
     public void mergeState(int group, StateReader input) {
         if (input.readCount() != 0) {
-            addValue(group, input.readBytes());
+            // The frames of a window all merge the same state, and then share its array.
+            byte[] value = input.readBytes();
+            lastMergedValue = Arrays.equals(value, lastMergedValue) ? lastMergedValue : value;
+            addValue(group, lastMergedValue);
         }
     }
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         ColumnBuilder results = ColumnBuilder.create(type);
+        // The frames of a window share their extremum, whose copies could exceed the heap.
+        IdentityHashMap<byte[], Integer> longValueIndexes = new IdentityHashMap<>();
+        int[] indexes = new int[count];
+        int valueCount = 0;
         for (int i = 0; i < count; i++) {
-            OrderedBytes.appendValue(extrema[groups[i]], type, results);
+            byte[] value = extrema[groups[i]];
+            Integer earlier = value != null && value.length > MAXIMUM_COPIED_BYTES
+                    ? longValueIndexes.putIfAbsent(value, valueCount)
+                    : null;
+            if (earlier == null) {
+                OrderedBytes.appendValue(value, type, results);
+            }
+            indexes[i] = earlier == null ? valueCount++ : earlier;
         }
-        return results.build();
+        return valueCount == count ? results.build() : Vectors.gather(results.build(), indexes, count);
     }
 
     @Override
@@ -115,9 +137,10 @@ final class BytesExtremumAccumulator implements Accumulator {
             }
         }
         long[] groupPrefixes = prefixes;
+        Int2ObjectMap<byte[]> longValues = new Int2ObjectOpenHashMap<>();
         grouping.visitPositions((group, position) -> {
             if (bounds[position] > groupPrefixes[group] && Bitmaps.isSet(valid, position)) {
-                addEntry(group, dictionary, codes[position]);
+                addEntry(group, dictionary, codes[position], longValues);
             }
         });
     }
@@ -130,13 +153,20 @@ final class BytesExtremumAccumulator implements Accumulator {
         return computePrefix(dictionary.data(), dictionary.offsets()[code], length) + (length < PREFIX_BYTES ? 0 : 1);
     }
 
-    private void addEntry(int group, BytesDictionary dictionary, int code) {
+    private void addEntry(int group, BytesDictionary dictionary, int code, Int2ObjectMap<byte[]> longValues) {
         byte[] current = extrema[group];
         int start = dictionary.offsets()[code];
         int end = dictionary.offsets()[code + 1];
         if (current == null
                 || Arrays.compareUnsigned(dictionary.data(), start, end, current, 0, current.length) * direction > 0) {
-            addValue(group, Arrays.copyOfRange(dictionary.data(), start, end));
+            byte[] value = longValues.get(code);
+            if (value == null) {
+                value = Arrays.copyOfRange(dictionary.data(), start, end);
+            }
+            if (value.length > MAXIMUM_COPIED_BYTES) {
+                longValues.put(code, value);
+            }
+            addValue(group, value);
         }
     }
 
