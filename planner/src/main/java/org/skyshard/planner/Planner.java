@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -68,7 +69,7 @@ public final class Planner {
             QueryPlan plan = new StagePlanner(estimator, options, context, binder.getChunkMaps()).createPlan(relation);
             return new PlannedQuery(
                     plan,
-                    createResultColumns(query.fields()),
+                    createResultColumns(query.fields(), tableChange != null),
                     statement.mode(),
                     Math.round(UnpartitionedWork.estimateRows(relation, estimator)),
                     tableChange);
@@ -86,17 +87,18 @@ public final class Planner {
         WarmUpWorkload.run(this);
     }
 
-    /** Appends a number to each name that an earlier column has, in any letter case. */
-    private static List<ColumnSchema> createResultColumns(List<Field> fields) {
+    /** Appends a number to each name that an earlier column has, in any letter case unless the columns become a table. */
+    private static List<ColumnSchema> createResultColumns(List<Field> fields, boolean isTable) {
+        UnaryOperator<String> toKey = name -> isTable ? name : name.toLowerCase(Locale.ROOT);
         Set<String> originalNames = new HashSet<>();
-        fields.forEach(field -> originalNames.add(field.getName().toLowerCase(Locale.ROOT)));
+        fields.forEach(field -> originalNames.add(toKey.apply(field.getName())));
         if (originalNames.size() == fields.size()) {
             return fields.stream().map(Field::toResultColumn).toList();
         }
         Map<String, Integer> lastSuffixes = new HashMap<>();
         List<ColumnSchema> columns = new ArrayList<>();
         for (Field field : fields) {
-            String key = field.getName().toLowerCase(Locale.ROOT);
+            String key = toKey.apply(field.getName());
             int suffix = lastSuffixes.merge(key, 1, Integer::sum);
             while (suffix > 1 && !originalNames.add(key + "_" + suffix)) {
                 suffix = lastSuffixes.merge(key, 1, Integer::sum);

@@ -121,10 +121,11 @@ public final class TapServer implements AutoCloseable {
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
                 new ResultSender(streamer, backend.getJobService()),
-                new QuotaEnforcer(configuration::getQuota, backend.getJobService()),
+                new QuotaEnforcer(configuration::getQuota, authenticator::limitRole, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
         backend.getJobService().setByteQuotas(context.quotas()::getByteLimit, context.quotas()::getTableByteLimit);
+        backend.getJobService().setPolicy(context.quotas());
         backend.getJobService().setOutcomeListener(context.recorder()::recordJobOutcome);
         Router router = new Router(
                 authenticator,

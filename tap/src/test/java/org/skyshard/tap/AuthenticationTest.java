@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -138,10 +140,20 @@ class AuthenticationTest extends ServerFixture {
                 signToken(key, Map.of("iss", "other")),
                 signToken(key, Map.of("aud", "other")),
                 signToken(key, Map.of("exp", 1000)),
+                signSubject(key, "a\\ud800"),
                 signToken(new ECKeyGenerator(Curve.P_256).keyID("key").generate(), Map.of()),
                 Credentials.createBearer(new PlainJWT(createClaims(Map.of())).serialize()))) {
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> createClient(invalid).fetchRows("one"));
         }
+    }
+
+    /** {@code jsonSubject} is inserted into the claims as it is, so it may hold JSON escapes. */
+    private static Credentials signSubject(ECKey key, String jsonSubject) throws Exception {
+        JWSObject token = new JWSObject(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
+                new Payload(createClaims(Map.of()).toString().replace("subject", jsonSubject)));
+        token.sign(new ECDSASigner(key));
+        return Credentials.createBearer(token.serialize());
     }
 
     @Test

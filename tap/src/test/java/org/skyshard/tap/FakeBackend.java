@@ -4,6 +4,7 @@ import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -69,6 +70,9 @@ final class FakeBackend implements TapBackend, QueryService {
     final AtomicInteger blockedCount = new AtomicInteger();
     final CountDownLatch unblockLatch = new CountDownLatch(1);
     volatile boolean overloaded;
+    /** Every job's result on a peer; null unless this coordinator is cut off. */
+    volatile QueryResult peerResult;
+
     volatile QueryRequest lastRequest;
     volatile List<String> readinessProblems = List.of();
 
@@ -109,6 +113,16 @@ final class FakeBackend implements TapBackend, QueryService {
             throw new SkyshardException(ErrorCode.INVALID_QUERY, "cannot parse " + request.sql());
         }
         return results.get(request.sql());
+    }
+
+    @Override
+    public boolean isForwarding() {
+        return peerResult != null;
+    }
+
+    @Override
+    public Optional<QueryResult> openResultOnPeer(String jobId) {
+        return Optional.ofNullable(peerResult);
     }
 
     @Override

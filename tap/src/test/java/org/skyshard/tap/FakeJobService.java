@@ -19,6 +19,7 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
@@ -53,6 +54,14 @@ final class FakeJobService implements JobService {
 
     FakeJobService(QueryService queryService) {
         this.queryService = queryService;
+    }
+
+    @Override
+    public void setPolicy(JobPolicy policy) {}
+
+    @Override
+    public Map<String, String> readParameters(String id) {
+        return getJob(id).parameters();
     }
 
     @Override
@@ -94,7 +103,7 @@ final class FakeJobService implements JobService {
         jobs.put(id, job);
         updateJob(id, parameters, uploads);
         if (start) {
-            startJob(id);
+            startJob(id, role);
         }
         return getJob(id);
     }
@@ -107,6 +116,7 @@ final class FakeJobService implements JobService {
                 job.user,
                 job.phase,
                 Map.copyOf(job.parameters),
+                false,
                 job.creationTime,
                 null,
                 null,
@@ -164,7 +174,7 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public synchronized void startJob(String id) {
+    public synchronized void startJob(String id, UserRole role) {
         Job job = findPendingJob(id);
         job.phase = JobPhase.QUEUED;
         String sql = job.parameters.get("QUERY");

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.schema.ColumnSchema;
@@ -65,6 +67,25 @@ class ResultDownloadTest extends ServerFixture {
                         },
                         () -> {}));
         client.submitJob(new TapQuery("large", "csv"));
+    }
+
+    @Test
+    void forwardsADownloadWhoseFailureRevealsAPartition() throws Exception {
+        byte[] expected = fetchBytes(RESULTS + "/result").body();
+        backend.results.put(
+                "cut off",
+                new StreamedResult(
+                        "dr1",
+                        ROWS.columns(),
+                        ROW_COUNT,
+                        false,
+                        (_, _) -> {
+                            backend.peerResult = ROWS;
+                            throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker answers");
+                        },
+                        () -> {}));
+        String jobId = client.submitJob(new TapQuery("cut off", "csv"));
+        assertThat(fetchBytes("/tap/async/" + jobId + "/results/result").body()).isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.file;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -9,9 +10,17 @@ import org.skyshard.common.SkyshardException;
 /** An immutable file. {@code checksum} is the CRC32C of all its bytes. */
 public record FileInfo(String name, long sizeBytes, int checksum) {
     public static FileInfo describeBytes(String name, byte[] data) {
+        return describeBytes(name, List.of(data));
+    }
+
+    public static FileInfo describeBytes(String name, Iterable<byte[]> pieces) {
         CRC32C checksum = new CRC32C();
-        checksum.update(data);
-        return new FileInfo(name, data.length, (int) checksum.getValue());
+        long sizeBytes = 0;
+        for (byte[] piece : pieces) {
+            checksum.update(piece);
+            sizeBytes += piece.length;
+        }
+        return new FileInfo(name, sizeBytes, (int) checksum.getValue());
     }
 
     public static FileInfo fromMessage(FileReferenceMessage message) {

@@ -16,6 +16,9 @@ public interface ReplicatedFiles {
     /** Writes a file that may use the disks' reserves, such as a checkpoint. */
     FileReference writeFile(String name, byte[] data, int replicaCount);
 
+    /** Writes the concatenation of {@code pieces}, of which every iteration must give the same bytes. */
+    FileReference writeFile(String name, Iterable<byte[]> pieces, int replicaCount);
+
     /** Writes a file only to disks that have room for it outside their reserves. */
     FileReference writeOutsideReserve(String name, byte[] data, int replicaCount);
 

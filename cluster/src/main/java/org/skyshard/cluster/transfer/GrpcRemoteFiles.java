@@ -2,6 +2,7 @@ package org.skyshard.cluster.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.grpc.stub.BlockingClientCall;
 import java.io.InputStream;
@@ -71,16 +72,20 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     /** Fails with RESOURCE_EXHAUSTED unless the node's disk has {@code requiredBytes} free outside its reserves. */
     FileInfo putFile(NodeInfo node, String name, byte[] data, long requiredBytes) {
+        return putFile(node, FileInfo.describeBytes(name, data), List.of(data), requiredBytes);
+    }
+
+    FileInfo putFile(NodeInfo node, FileInfo file, Iterable<byte[]> pieces, long requiredBytes) {
         FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(() -> checkAvailable(node), () -> {
             BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
-                    .withDeadlineAfter(computeTimeout(data.length))
+                    .withDeadlineAfter(computeTimeout(file.sizeBytes()))
                     .putFile();
             try {
                 call.write(FileBlock.newBuilder()
-                        .setName(name)
+                        .setName(file.name())
                         .setRequiredBytes(requiredBytes)
                         .build());
-                for (FileBlock block : FileBlocks.splitBytes(data)) {
+                for (FileBlock block : Iterables.concat(Iterables.transform(pieces, FileBlocks::splitBytes))) {
                     call.write(block);
                 }
                 call.halfClose();
@@ -89,7 +94,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 call.cancel("the call has ended", null);
             }
         }));
-        FileInfo.describeBytes(name, data).checkContent(stored);
+        file.checkContent(stored);
         return stored;
     }
 

@@ -80,11 +80,13 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public FileReference writeFile(String name, byte[] data, int replicaCount) {
-        return addReplicas(
-                FileInfo.describeBytes(name, data),
-                List.of(),
-                replicaCount,
-                target -> remoteFiles.putFile(target, name, data));
+        return writeFile(name, List.of(data), replicaCount);
+    }
+
+    @Override
+    public FileReference writeFile(String name, Iterable<byte[]> pieces, int replicaCount) {
+        FileInfo file = FileInfo.describeBytes(name, pieces);
+        return addReplicas(file, List.of(), replicaCount, target -> remoteFiles.putFile(target, file, pieces, 0));
     }
 
     @Override

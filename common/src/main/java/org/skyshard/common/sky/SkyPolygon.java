@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
 
 /**
@@ -80,6 +81,7 @@ public final class SkyPolygon implements SkyRegion {
             return false;
         }
         for (Arc edge : edges) {
+            Preemption.checkInterrupt();
             // Without a crossing, an edge can leave the outer polygon only at one of its ends or at an outer vertex.
             List<Vector3> points = new ArrayList<>(List.of(edge.start(), edge.end()));
             for (Arc outerEdge : outer.edges) {
@@ -143,6 +145,7 @@ public final class SkyPolygon implements SkyRegion {
 
     private boolean containsAnyVertex(SkyPolygon other) {
         for (Arc edge : other.edges) {
+            Preemption.checkInterrupt();
             if (contains(edge.end())) {
                 return true;
             }
@@ -152,6 +155,7 @@ public final class SkyPolygon implements SkyRegion {
 
     private boolean crossesBoundary(SkyPolygon other) {
         for (Arc edge : edges) {
+            Preemption.checkInterrupt();
             for (Arc otherEdge : other.edges) {
                 if (edge.crosses(otherEdge)) {
                     return true;

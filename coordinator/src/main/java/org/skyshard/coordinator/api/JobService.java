@@ -35,6 +35,9 @@ public interface JobService {
         return getJob(jobId);
     }
 
+    /** Returns the unabbreviated parameters. Throws a retryable exception if a long request is unreachable. */
+    Map<String, String> readParameters(String jobId);
+
     JobProgress getProgress(String jobId);
 
     /**
@@ -57,14 +60,15 @@ public interface JobService {
     /** Returns the user's personal tables, with unqualified names. */
     List<TableSchema> listPersonalTables(String user, UserRole role);
 
-    /** Adds parameters and uploads to a PENDING job. */
+    /** Adds parameters and uploads to a PENDING job, replacing those of the same name. */
     void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads);
 
     void setDestructionTime(String jobId, Instant time);
 
     void setExecutionDuration(String jobId, Duration duration);
 
-    void startJob(String jobId);
+    /** {@code role} is the caller's present one, which replaces that of the job's creation. */
+    void startJob(String jobId, UserRole role);
 
     /** Ends a job that is not final with an error: for parameters that are invalid at run time. */
     void failJob(String jobId, String message);
@@ -92,6 +96,8 @@ public interface JobService {
 
     /** Sets each user's limits on the bytes of stored results and of personal tables. A running job that exceeds one fails. */
     void setByteQuotas(Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser);
+
+    void setPolicy(JobPolicy policy);
 
     /** Sets the listener, which must not block, for the jobs that this coordinator moves to a final phase. */
     void setOutcomeListener(Consumer<JobOutcome> listener);

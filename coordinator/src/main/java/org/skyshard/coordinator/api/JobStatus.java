@@ -10,8 +10,10 @@ import org.skyshard.common.SkyshardException;
  * The state of an asynchronous query.
  *
  * @param parameters the UWS parameters, with upper-case names
+ * @param abbreviated whether {@code parameters} may have only the start of QUERY. It is then empty if an earlier version stored the job
+ *     and its request is unreachable. See {@link JobService#readParameters}.
  * @param executionDuration the limit on execution time; zero for none
- * @param release empty until the query is planned
+ * @param release empty until the query is planned, and if it reads no release
  * @param rowCount defined once COMPLETED
  * @param byteCount the stored size of one replica of the result; 0 if unknown
  * @param error present in phase ERROR
@@ -21,6 +23,7 @@ public record JobStatus(
         String user,
         JobPhase phase,
         Map<String, String> parameters,
+        boolean abbreviated,
         Instant creationTime,
         @Nullable Instant startTime,
         @Nullable Instant endTime,
@@ -29,4 +32,22 @@ public record JobStatus(
         String release,
         long rowCount,
         long byteCount,
-        @Nullable SkyshardException error) {}
+        @Nullable SkyshardException error) {
+    public JobStatus withParameters(Map<String, String> allParameters) {
+        return new JobStatus(
+                id,
+                user,
+                phase,
+                allParameters,
+                false,
+                creationTime,
+                startTime,
+                endTime,
+                destructionTime,
+                executionDuration,
+                release,
+                rowCount,
+                byteCount,
+                error);
+    }
+}

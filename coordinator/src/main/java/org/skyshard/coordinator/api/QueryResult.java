@@ -6,7 +6,7 @@ import org.skyshard.common.vector.BatchSource;
 
 /** A complete result. Reading can still fail if its parts become unreachable; the caller then breaks the connection. */
 public interface QueryResult extends AutoCloseable {
-    /** Returns the name of the release that the query saw; empty if none is published. */
+    /** Returns the name of the release that the query saw; empty if it read none. */
     String getRelease();
 
     List<ColumnSchema> getColumns();

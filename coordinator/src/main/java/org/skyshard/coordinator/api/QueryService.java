@@ -26,6 +26,11 @@ public interface QueryService {
         return Optional.empty();
     }
 
+    /** Returns whether {@link #openResultOnPeer} now uses a peer. */
+    default boolean isForwarding() {
+        return false;
+    }
+
     /** Returns whether the cluster has other coordinators, but no node answers this one. */
     default boolean isIsolated() {
         return false;

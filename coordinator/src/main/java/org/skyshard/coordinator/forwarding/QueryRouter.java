@@ -76,6 +76,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
     }
 
     @Override
+    public boolean isForwarding() {
+        return route instanceof Route.Forward;
+    }
+
+    @Override
     public boolean isIsolated() {
         return route instanceof Route.Redirect;
     }

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -8,11 +9,13 @@ import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
+import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.exchange.partial.PartialFetcher;
@@ -34,7 +37,8 @@ record JobContext(
         PartialLeases leases,
         PartialFetcher fetcher,
         Semaphore checkpointPermits,
-        UploadBudget uploadBudget,
+        QueryMemoryBudget memoryBudget,
+        Supplier<JobPolicy> policy,
         ByteQuotas byteQuotas,
         PersonalTables tables) {
     String getLocalOwnerName() {

@@ -3,11 +3,15 @@ package org.skyshard.coordinator.job;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -21,6 +25,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -32,6 +37,7 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobOutcome;
 import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
@@ -41,6 +47,7 @@ import org.skyshard.coordinator.job.store.JobErrors;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobLister;
+import org.skyshard.coordinator.job.store.JobRequests;
 import org.skyshard.coordinator.job.store.JobStateReporter;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
@@ -55,8 +62,8 @@ import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.query.PartialLeases;
+import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.query.StreamedResult;
@@ -76,12 +83,14 @@ public final class JobManager implements JobService, AutoCloseable {
     /** An owner's directory in the metadata store must stay listable. */
     private static final int MAXIMUM_ACTIVE_JOB_COUNT = 10_000;
 
+    private static final String UPDATE_ACTION = "change the parameters of";
     private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
 
     private final JobContext context;
     private final JobStore store;
     private final JobFiles files;
     private final Duration retention;
+    private final long uploadByteLimit;
     private final JobSupervisor supervisor;
     private final JobSweeper sweeper;
     private final BackgroundTask sweeping;
@@ -92,6 +101,7 @@ public final class JobManager implements JobService, AutoCloseable {
     private final JobLister lister;
     private final PhaseWaiter phaseWaiter;
     private final ProgressReader progressReader;
+    private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
     private List<Subscription> watches = List.of();
 
     public JobManager(
@@ -131,7 +141,8 @@ public final class JobManager implements JobService, AutoCloseable {
                 leases,
                 fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
-                new UploadBudget(configuration.memoryBytes() / 3),
+                new QueryMemoryBudget(configuration.memoryBytes() / 3),
+                () -> policy,
                 new ByteQuotas(lister),
                 new PersonalTables(
                         configuration,
@@ -140,9 +151,10 @@ public final class JobManager implements JobService, AutoCloseable {
                         store,
                         files,
                         directory,
-                        new SynchronousJobs(this)::runJob));
+                        new SynchronousJobs(this, () -> policy)::runJob));
         preparer.setUserTables(context.tables());
         this.retention = settings.getValue(NodeSettings.JOB_RETENTION);
+        this.uploadByteLimit = configuration.memoryBytes() / 4;
         this.supervisor = new JobSupervisor(context);
         this.views = new JobViews(files);
         this.phaseWaiter = new PhaseWaiter(store);
@@ -201,21 +213,22 @@ public final class JobManager implements JobService, AutoCloseable {
         if (start) {
             enqueueJob(builder, parameters);
         }
-        JobRecord record = builder.setRequest(writeRequest(id, JobRequest.getDefaultInstance(), parameters, uploads))
-                .build();
-        if (start) {
-            supervisor.createAndStartJob(record);
-        } else {
-            store.createRecord(record);
+        try (Subscription _ = registerWrite()) {
+            JobRecord record = builder.setRequest(
+                            files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)))
+                    .build();
+            if (start) {
+                supervisor.createAndStartJob(record);
+            } else {
+                store.createRecord(record);
+            }
+            return views.createStatus(record);
         }
-        return views.createStatus(record);
     }
 
-    private Payload writeRequest(
-            String id, JobRequest earlier, Map<String, String> parameters, List<AttachedTable> uploads) {
-        JobRequest.Builder request = earlier.toBuilder().putAllParameters(parameters);
-        uploads.forEach(table -> request.addUploads(files.writeMessage(id, "upload", StoredTables.encodeTable(table))));
-        return files.writePayload(id, request.build());
+    /** Makes a drain wait for the files of a request. */
+    private Subscription registerWrite() {
+        return files.getPendingWrites().registerWrite(context.catalog().getDrainingWorkerIds());
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
@@ -246,6 +259,11 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     @Override
+    public Map<String, String> readParameters(String jobId) {
+        return files.readRequest(store.getRecentRecord(jobId)).getParametersMap();
+    }
+
+    @Override
     public JobProgress getProgress(String jobId) {
         return progressReader.readProgress(store.getRecentRecord(jobId));
     }
@@ -271,15 +289,61 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public List<TableSchema> listPersonalTables(String user, UserRole role) {
-        return context.tables().listPersonalTables(user, role);
+        return context.tables().listPersonalTables(user, role, false);
     }
 
     @Override
     public void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads) {
-        store.updateCurrentRecord(jobId, record -> {
-            checkPending(record, "change the parameters of");
-            record.setRequest(writeRequest(jobId, files.readRequest(record.build()), parameters, uploads));
-        });
+        checkPending(store.getCurrentRecord(jobId).toBuilder(), UPDATE_ACTION);
+        try (Subscription _ = registerWrite()) {
+            mergeRequest(jobId, JobRequests.createRequest(files, jobId, parameters, uploads));
+        }
+    }
+
+    private void mergeRequest(String jobId, JobRequest update) {
+        List<FileReferenceMessage> replacedFiles = new ArrayList<>();
+        try {
+            store.updateCurrentRecord(jobId, record -> {
+                checkPending(record, UPDATE_ACTION);
+                JobRequest earlier = files.readRequest(record.build());
+                // An attempt with an unknown outcome may have been applied.
+                if (!Collections.disjoint(
+                        earlier.getUploadFileNamesMap().values(),
+                        update.getUploadFileNamesMap().values())) {
+                    return;
+                }
+                JobRequest merged = JobRequests.mergeRequests(earlier, update);
+                checkUploadBytes(jobId, merged, update);
+                replacedFiles.clear();
+                replacedFiles.addAll(earlier.getUploadsList());
+                replacedFiles.removeAll(merged.getUploadsList());
+                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
+                holderIds.addAll(record.getRequest().getFile().getHolderIdsList());
+                replacedFiles.forEach(file -> holderIds.addAll(file.getHolderIdsList()));
+                record.setRequest(files.writePayload(jobId, merged))
+                        .clearFormerHolderIds()
+                        .addAllFormerHolderIds(holderIds);
+            });
+        } catch (SkyshardException e) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+                update.getUploadsList().forEach(files::deleteFile);
+            }
+            throw e;
+        }
+        Thread.startVirtualThread(() -> replacedFiles.forEach(files::deleteFile));
+    }
+
+    /** The uploads of several requests together get the limit that the HTTP layer applies to those of one. */
+    private void checkUploadBytes(String jobId, JobRequest merged, JobRequest update) {
+        long byteCount = JobRequests.sumUploadBytes(merged);
+        if (update.getUploadsCount() > 0
+                && merged.getUploadsCount() > update.getUploadsCount()
+                && byteCount > uploadByteLimit) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the uploads of job " + jobId + " would have " + byteCount + " bytes; the limit is "
+                            + uploadByteLimit + ", a quarter of the coordinator's heap");
+        }
     }
 
     @Override
@@ -302,11 +366,13 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     @Override
-    public void startJob(String jobId) {
+    public void startJob(String jobId, UserRole role) {
         JobRecord started = store.updateCurrentRecord(jobId, record -> {
             if (!JobStore.isActive(record.build())) {
                 checkPending(record, "start");
-                enqueueJob(record, files.readRequest(record.build()).getParametersMap());
+                enqueueJob(
+                        record.setRole(role.name()),
+                        files.readRequest(record.build()).getParametersMap());
             }
         });
         if (started.getOwner().equals(context.getLocalOwnerName())) {
@@ -407,6 +473,11 @@ public final class JobManager implements JobService, AutoCloseable {
             Function<String, OptionalLong> limitsByUser, Function<String, OptionalLong> tableLimitsByUser) {
         context.tables().getDirectory().setByteLimits(tableLimitsByUser);
         context.byteQuotas().setLimits(limitsByUser);
+    }
+
+    @Override
+    public void setPolicy(JobPolicy newPolicy) {
+        policy = newPolicy;
     }
 
     @Override

@@ -151,10 +151,9 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
         tracker.recordProgress(progress);
         awaitCreation();
-        usage.checkResult(
-                output.partials().stream().mapToLong(Partial::getByteCount).sum());
+        usage.checkResult(output.estimateByteCount());
         JobResult stored = resultWriter
-                .writeParts(output.partials())
+                .writeParts(output.partials(), output.rowCount())
                 .addAllColumns(StoredTables.encodeColumns(output.columns()))
                 .setOverflow(output.overflow())
                 .build();

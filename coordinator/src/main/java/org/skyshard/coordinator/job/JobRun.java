@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -14,15 +13,16 @@ import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.JobLease;
+import org.skyshard.coordinator.job.store.JobRequests;
 import org.skyshard.coordinator.job.store.JobStore;
-import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.ProgressReport;
-import org.skyshard.coordinator.protocol.StoredTable;
 import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.query.QueryRegistry;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +38,9 @@ final class JobRun implements Runnable {
     private static final int MAXIMUM_CRASH_COUNT = 8;
     private static final int MAXIMUM_HEAP_ERROR_COUNT = 3;
 
+    /** The batches of an upload, and the rows that are routed from them. */
+    private static final int UPLOAD_COPY_COUNT = 2;
+
     /** How long a new owner waits for a worker that holds the checkpoint. */
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -51,9 +54,11 @@ final class JobRun implements Runnable {
     /** Until then, workers that are missing may still be starting with this coordinator. */
     private final long startupDeadlineNanos;
 
-    private final ProgressTracker tracker = new ProgressTracker();
+    private final ProgressTracker tracker = new ProgressTracker(System::nanoTime);
     private final Checkpointer checkpointer;
-    private final long startNanos = System.nanoTime();
+
+    /** When the job first got its memory. */
+    private @Nullable Long grantNanos;
 
     JobRun(JobContext context, JobRecord record, CompletableFuture<JobRecord> creation, long startupDeadlineNanos) {
         this.initialRecord = record;
@@ -104,6 +109,7 @@ final class JobRun implements Runnable {
         int heapErrorCount = 0;
         for (int attempt = 0; ; attempt++) {
             long acceptedCount = tracker.getProgress().acceptedUnitCount();
+            long attemptStartNanos = System.nanoTime();
             SkyshardException failure;
             try {
                 runAttempt();
@@ -117,8 +123,8 @@ final class JobRun implements Runnable {
                     || !creation.handle((_, cause) -> cause == null).join()) {
                 throw new JobLease.LostException(lease.key());
             }
-            if (Throwables.getRootCause(failure) instanceof OutOfMemoryError
-                    && ++heapErrorCount == MAXIMUM_HEAP_ERROR_COUNT) {
+            boolean exhaustedHeap = Throwables.getRootCause(failure) instanceof OutOfMemoryError;
+            if (exhaustedHeap && ++heapErrorCount == MAXIMUM_HEAP_ERROR_COUNT) {
                 failure = new SkyshardException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "job " + lease.key().getId() + " exhausted the heap of its coordinator in " + heapErrorCount
@@ -133,7 +139,11 @@ final class JobRun implements Runnable {
                     ? System.nanoTime() - startupDeadlineNanos < 0
                             || !context.membership().isConnected()
                     : failure.getCode().isRetryable() && System.nanoTime() - retryDeadlineNanos < 0;
-            if (!retry) {
+            // An attempt that finds no room has itself retried for minutes, which count towards the same limit.
+            if (!retry
+                    || (failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED
+                            && !exhaustedHeap
+                            && tracker.wouldStallBeyond(MAXIMUM_RETRY_DURATION, attemptStartNanos))) {
                 handOverOrFail(failure);
                 return;
             }
@@ -149,19 +159,44 @@ final class JobRun implements Runnable {
     }
 
     private void runAttempt() throws InterruptedException {
-        JobRecord record = isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
+        JobRecord record = readRecord();
         String id = record.getId();
         if (record.getCrashCount() >= MAXIMUM_CRASH_COUNT) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        Checkpointer.SavedState saved =
-                checkpointer.restoreState(record, System.nanoTime() - startNanos < CHECKPOINT_TIMEOUT.toNanos());
-        JobRequest request = context.files().readRequest(record);
-        try (Subscription _ = context.uploadBudget().reserveUploads(request.getUploadsList())) {
-            executeQuery(record, readUploads(record, request), saved);
+        try (AdmissionQueue.Ticket memory = requestMemory(record)) {
+            if (!memory.isAdmitted()) {
+                tracker.setTicket(memory);
+                memory.awaitAdmission();
+                // A repair may have moved the request's files meanwhile.
+                record = readRecord();
+            }
+            if (grantNanos == null) {
+                grantNanos = System.nanoTime();
+            }
+            Checkpointer.SavedState saved =
+                    checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
+            executeQuery(record, readUploads(record, context.files().readRequest(record)), saved);
         }
+    }
+
+    private JobRecord readRecord() {
+        return isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
+    }
+
+    /** A job that waits for memory has read neither its text nor its checkpoint. */
+    private AdmissionQueue.Ticket requestMemory(JobRecord record) {
+        Payload payload = record.getRequest();
+        long uploadBytes = JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
+        return context.memoryBudget()
+                .requestMemory(
+                        record.getUser(),
+                        payload.hasFile()
+                                ? payload.getFile().getSizeBytes()
+                                : payload.getInline().size(),
+                        UPLOAD_COPY_COUNT * uploadBytes);
     }
 
     private void executeQuery(JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved)
@@ -170,8 +205,8 @@ final class JobRun implements Runnable {
         long ageMillis = context.clock().getMillis() - record.getCreationTime();
         try (QueryRegistry.Registration registration =
                         context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
-                PreparedQuery planned =
-                        context.preparer().prepareQuery(request, record.getId(), JobStore.getPins(record))) {
+                PreparedQuery planned = context.preparer()
+                        .prepareQuery(request, record.getId(), JobStore.getPins(record), registration)) {
             if (saved != null && !saved.hasSourcesOf(planned)) {
                 LOG.info("job {} starts again, since the data that it reads has changed", record.getId());
                 saved = null;
@@ -195,12 +230,10 @@ final class JobRun implements Runnable {
         Map<String, String> parameters = request.getParametersMap();
         return new QueryRequest(
                 record.getUser(),
-                UserRole.parseName(record.getRole()),
+                context.policy().get().limitRole(record.getUser(), UserRole.parseName(record.getRole())),
                 parameters.getOrDefault("QUERY", ""),
                 TapParameters.parseRowLimit(parameters),
-                request.getUploadsList().stream()
-                        .map(file -> StoredTables.decodeTable(context.files().readMessage(file, StoredTable.parser())))
-                        .toList(),
+                JobRequests.readUploads(context.files(), request),
                 parameters.getOrDefault("RELEASE", ""));
     }
 

@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.job;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
@@ -11,6 +13,16 @@ import org.skyshard.exchange.UnitSets;
 final class ProgressTracker {
     private AdmissionQueue.@Nullable Ticket ticket;
     private ExecutionProgress progress = ExecutionProgress.NONE;
+    private final LongSupplier nanoClock;
+
+    /** The greatest count of accepted units so far, or -1 before any execution, and when it was first recorded. */
+    private long peakUnitCount = -1;
+
+    private long peakNanos;
+
+    ProgressTracker(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
 
     synchronized void setTicket(AdmissionQueue.Ticket newTicket) {
         ticket = newTicket;
@@ -22,6 +34,17 @@ final class ProgressTracker {
 
     synchronized void recordProgress(ExecutionProgress current) {
         progress = current;
+        if (current.acceptedUnitCount() > peakUnitCount) {
+            peakUnitCount = current.acceptedUnitCount();
+            peakNanos = nanoClock.getAsLong();
+        }
+    }
+
+    /** Returns whether another attempt that fails as slowly as the last one would leave the job without progress for {@code limit}. */
+    synchronized boolean wouldStallBeyond(Duration limit, long attemptStartNanos) {
+        long nanos = nanoClock.getAsLong();
+        long stallNanos = nanos - peakNanos;
+        return peakUnitCount >= 0 && stallNanos + Math.min(stallNanos, nanos - attemptStartNanos) > limit.toNanos();
     }
 
     /** Extrapolates the mean rate under all owners, so lost work and waiting both delay the estimate. Returns 0 if it is unknown. */

@@ -115,7 +115,7 @@ final class RecordRepair {
             }
             RepairOutcome outcome = maintainFile(payload.getFile(), true);
             hasUnknownFiles |= outcome.state() != ReplicaState.LOST;
-            return Payload.newBuilder()
+            return payload.toBuilder()
                     .setFile(recordOutcome(payload.getFile(), outcome))
                     .build();
         }
@@ -126,7 +126,7 @@ final class RecordRepair {
             current = writer.apply(repaired);
         }
         return current.hasFile()
-                ? Payload.newBuilder()
+                ? current.toBuilder()
                         .setFile(repairFiles(List.of(current.getFile())).getFirst())
                         .build()
                 : current;

@@ -33,6 +33,8 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.exchange.partial.FrameIndexer;
@@ -109,8 +111,11 @@ final class ResultWriter implements AutoCloseable {
         var _ = findOrStartLargePart(partial);
     }
 
-    /** Returns the parts in order, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}. */
-    JobResult.Builder writeParts(List<Partial> partials) throws InterruptedException {
+    /**
+     * Returns the parts with the first {@code rowCount} rows in order, once all replicas are synced. A lost partial is an
+     * {@link UnreadablePartialException}.
+     */
+    JobResult.Builder writeParts(List<Partial> partials, long rowCount) throws InterruptedException {
         pendingWrite.close();
         pendingWrite = files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
         Set<NodeInfo> workers = Set.copyOf(catalog.getPlacementWorkers());
@@ -131,17 +136,19 @@ final class ResultWriter implements AutoCloseable {
                         && part.file().handle((_, failure) -> failure != null).join());
         List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
         List<Partial> smallPartials = new ArrayList<>();
+        long excessRowCount = -rowCount;
         for (Partial partial : partials) {
-            CompletableFuture<StoredPart> largePart = findOrStartLargePart(partial);
+            excessRowCount += partial.getRowCount();
+            CompletableFuture<StoredPart> largePart = excessRowCount > 0 ? null : findOrStartLargePart(partial);
             if (largePart == null) {
                 smallPartials.add(partial);
             } else {
-                parts.addAll(packPartials(smallPartials));
+                parts.addAll(packPartials(smallPartials, 0));
                 smallPartials.clear();
                 parts.add(largePart);
             }
         }
-        parts.addAll(packPartials(smallPartials));
+        parts.addAll(packPartials(smallPartials, excessRowCount));
         JobResult.Builder result = JobResult.newBuilder();
         try {
             for (CompletableFuture<StoredPart> part : parts) {
@@ -216,11 +223,14 @@ final class ResultWriter implements AutoCloseable {
                         .file();
     }
 
-    /** One reader overlaps the transfers. */
-    private List<CompletableFuture<StoredPart>> packPartials(List<Partial> partials) throws InterruptedException {
+    /** One reader overlaps the transfers. The last {@code excessRowCount} rows are omitted. */
+    private List<CompletableFuture<StoredPart>> packPartials(List<Partial> partials, long excessRowCount)
+            throws InterruptedException {
         List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
         ByteString frames = ByteString.EMPTY;
-        try (PartialReader reader = new PartialReader(fetcher, key.getId(), partials, 0)) {
+        long rowCount = partials.stream().mapToLong(Partial::getRowCount).sum() - excessRowCount;
+        BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
+        try (BatchSource reader = excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows) {
             for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
                 frames = frames.concat(FrameCodec.encodeFrame(batch));
                 if (frames.size() >= PACKED_PART_BYTES) {

@@ -15,7 +15,7 @@ import org.skyshard.planner.api.TableChange;
  *
  * @param plan with the request's row limit applied, plus one row to detect an overflow
  * @param tableChange null unless the statement is CREATE TABLE or DROP TABLE
- * @param releaseName the release that results name: the pinned one, or else the current one
+ * @param releaseName the pinned release, which results name; empty if the query reads none
  */
 public record PreparedQuery(
         String user,

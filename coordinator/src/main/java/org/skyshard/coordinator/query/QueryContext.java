@@ -107,10 +107,16 @@ record QueryContext(
     @Override
     public List<AttachedTable> getAttachedTables(String schemaName) {
         List<AttachedTable> tables = schemaName.equals(SchemaNames.TAP_SCHEMA)
-                ? tapSchema.getTables(userTables.listPersonalTables(request.user(), request.role()))
+                ? tapSchema.getTables(
+                        userTables.listPersonalTables(request.user(), request.role(), mayReadColumnList()))
                 : schemaName.equals(SchemaNames.TAP_UPLOAD) ? request.uploads() : List.of();
         tables.forEach(table -> sources.attachedTables.put(table.schema().name(), table));
         return tables;
+    }
+
+    /** The planner asks for a whole schema, but a query reads TAP_SCHEMA.columns only if its text has that name. */
+    private boolean mayReadColumnList() {
+        return request.sql().toLowerCase(Locale.ROOT).contains("columns");
     }
 
     /** Counts the placement's workers where it can, so that a failure does not change the plan of a resumed job. */

@@ -14,6 +14,20 @@ public record QueryOutput(List<ColumnSchema> columns, List<Partial> partials, lo
                 query.rowLimit().orElse(Long.MAX_VALUE));
     }
 
+    /** Of a partial that the row limit cuts, counts the share of its bytes that its remaining rows have. */
+    public long estimateByteCount() {
+        long byteCount = 0;
+        long remainingCount = rowCount;
+        for (Partial partial : partials) {
+            byteCount += partial.getRowCount() <= remainingCount
+                    ? partial.getByteCount()
+                    : Math.round(
+                            (double) partial.getByteCount() * (double) remainingCount / (double) partial.getRowCount());
+            remainingCount -= partial.getRowCount();
+        }
+        return byteCount;
+    }
+
     static QueryOutput create(List<ColumnSchema> columns, List<Partial> partials, long planLimit, long requestLimit) {
         long availableCount = Math.min(
                 planLimit, partials.stream().mapToLong(Partial::getRowCount).sum());

@@ -3,13 +3,15 @@ package org.skyshard.coordinator.query;
 import com.google.common.math.LongMath;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
-import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.plan.QueryPlan;
@@ -20,6 +22,13 @@ import org.skyshard.planner.api.PlannerOptions;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
 public final class QueryPreparer {
+    /** A longer statement reserves memory, and is planned on its own thread. */
+    static final int MAXIMUM_SHORT_TEXT_LENGTH = 4096;
+
+    /** Planning the longest statements takes about half of this. */
+    private static final long HEAP_BYTES_PER_PLANNING_THREAD = 256 << 20;
+
+    private final PlanningThreads planningThreads;
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final Planner planner;
@@ -29,6 +38,10 @@ public final class QueryPreparer {
     public QueryPreparer(NodeConfiguration configuration, Membership membership, ReleaseCatalog catalog) {
         this.membership = membership;
         this.catalog = catalog;
+        planningThreads = new PlanningThreads(Math.clamp(
+                configuration.memoryBytes() / HEAP_BYTES_PER_PLANNING_THREAD,
+                2,
+                Math.max(2, configuration.coreCount() / 2)));
         tapSchema = new TapSchemaCache(catalog);
         planner = new Planner(
                 PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
@@ -47,7 +60,30 @@ public final class QueryPreparer {
         planner.warmUp();
     }
 
-    public PreparedQuery prepareQuery(QueryRequest request, String queryId, PinnedVersions earlierVersions) {
+    /** Plans a registered query within its time limit. */
+    public PreparedQuery prepareQuery(
+            QueryRequest request,
+            String queryId,
+            PinnedVersions earlierVersions,
+            QueryRegistry.Registration registration)
+            throws InterruptedException {
+        if (request.sql().length() <= MAXIMUM_SHORT_TEXT_LENGTH) {
+            return planQuery(request, queryId, earlierVersions);
+        }
+        try {
+            return planningThreads.runPlanning(
+                    request.user(),
+                    registration.getTimeLimit(),
+                    () -> planQuery(request, queryId, earlierVersions),
+                    PreparedQuery::close);
+        } catch (TimeoutException _) {
+            throw registration.createTimeLimitError();
+        } catch (ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private PreparedQuery planQuery(QueryRequest request, String queryId, PinnedVersions earlierVersions) {
         QueryContext context = new QueryContext(
                 membership, catalog, tapSchema, getUserTables(), request, queryId, earlierVersions, new QuerySources());
         try {
@@ -67,9 +103,7 @@ public final class QueryPreparer {
                     planned.mode(),
                     rowLimit,
                     context.sources(),
-                    release == null
-                            ? getCurrentName()
-                            : release.getManifest().getSchema().name(),
+                    release == null ? "" : release.getManifest().getSchema().name(),
                     planned.tableChange(),
                     planned.unpartitionedRowCount(),
                     request.retries());
@@ -95,13 +129,5 @@ public final class QueryPreparer {
                     last.toBuilder().setRowLimit(last.hasRowLimit() ? Math.min(limit, last.getRowLimit()) : limit));
         }
         return limited.build();
-    }
-
-    private String getCurrentName() {
-        return catalog.listReleases().stream()
-                .filter(ReleaseStatus::current)
-                .map(ReleaseStatus::name)
-                .findFirst()
-                .orElse("");
     }
 }

@@ -91,15 +91,25 @@ public final class QueryRegistry {
             cost = execution.getCost();
         }
 
+        /** Returns zero if there is none. */
+        Duration getTimeLimit() {
+            return isJob ? jobTimeLimit : syncTimeLimit;
+        }
+
         void checkTimeLimit(QueryExecution execution) {
-            Duration limit = isJob ? jobTimeLimit : syncTimeLimit;
+            Duration limit = getTimeLimit();
             if (!limit.isZero()
                     && limit.minusNanos(execution.getProgress().elapsedNanos()).isNegative()) {
-                throw new SkyshardException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "the query exceeded the execution time limit of " + (double) limit.toMillis() / 1000 + " s ("
-                                + (isJob ? "job.time_limit)" : "query.sync_time_limit); submit it as a job"));
+                throw createTimeLimitError();
             }
+        }
+
+        SkyshardException createTimeLimitError() {
+            return new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the query exceeded the execution time limit of "
+                            + (double) getTimeLimit().toMillis() / 1000 + " s ("
+                            + (isJob ? "job.time_limit)" : "query.sync_time_limit); submit it as a job"));
         }
 
         private QuerySummary createSummary() {

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
@@ -24,6 +25,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -50,6 +52,7 @@ public final class SynchronousQueries implements QueryService {
     private final PartialLeases leases;
     private final PartialFetcher fetcher;
     private final QueryGate gate;
+    private final QueryMemoryBudget memoryBudget;
 
     public SynchronousQueries(
             NodeConfiguration configuration,
@@ -68,6 +71,7 @@ public final class SynchronousQueries implements QueryService {
         this.runner = runner;
         this.leases = leases;
         this.fetcher = fetcher;
+        this.memoryBudget = new QueryMemoryBudget(configuration.memoryBytes() / 6);
         this.gate = new QueryGate(configuration.coreCount(), counters.getCounter("refused_queries"));
     }
 
@@ -97,32 +101,53 @@ public final class SynchronousQueries implements QueryService {
         QueryKey key = QueryKey.newBuilder()
                 .setId(Long.toHexString(localNode.incarnation()) + "-" + Long.toHexString(random.nextLong()))
                 .build();
-        try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE)) {
-            request.trace().endPhase(QueryTrace.Phase.PLANNING);
-            if (query.tableChange() != null) {
-                return preparer.getUserTables().executeTableChange(request);
-            }
+        try {
             QueryRegistry.Registration registration =
                     runner.getRegistry().registerSynchronousQuery(key.getId(), request);
-            QueryOutput output;
+            QueryResult result;
             try {
-                output = runQuery(key, query, registration);
+                result = planAndRunQuery(key, request, registration);
             } finally {
                 // Unlike try-with-resources, this lets the cancellation's exception replace the interruption's.
                 registration.close();
             }
-            return new StreamedResult(
-                    query.releaseName(),
-                    output.columns(),
-                    output.rowCount(),
-                    output.overflow(),
-                    (firstRow, rowCount) -> new RowRangeSource(
-                            new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
-                    () -> leases.release(key));
+            return result == null ? preparer.getUserTables().executeTableChange(request) : result;
         } catch (InterruptedException | RuntimeException | Error e) {
             leases.release(key);
             throw SkyshardException.classify(e);
         }
+    }
+
+    /** Returns null for a valid table change, which runs as a job. */
+    private @Nullable QueryResult planAndRunQuery(
+            QueryKey key, QueryRequest request, QueryRegistry.Registration registration) throws InterruptedException {
+        // Lookups must not wait. The HTTP layer has reserved the uploads.
+        try (AdmissionQueue.Ticket memory = request.sql().length() <= QueryPreparer.MAXIMUM_SHORT_TEXT_LENGTH
+                ? null
+                : memoryBudget.requestMemory(request.user(), request.sql().length(), 0)) {
+            if (memory != null) {
+                registration.setQueued(true);
+                memory.awaitAdmission();
+                registration.setQueued(false);
+            }
+            try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
+                request.trace().endPhase(QueryTrace.Phase.PLANNING);
+                return query.tableChange() == null
+                        ? createResult(key, query.releaseName(), runQuery(key, query, registration))
+                        : null;
+            }
+        }
+    }
+
+    private QueryResult createResult(QueryKey key, String releaseName, QueryOutput output) {
+        return new StreamedResult(
+                releaseName,
+                output.columns(),
+                output.rowCount(),
+                output.overflow(),
+                (firstRow, rowCount) -> new RowRangeSource(
+                        new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
+                () -> leases.release(key));
     }
 
     private QueryOutput runQuery(QueryKey key, PreparedQuery query, QueryRegistry.Registration registration)

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.syntax.QueryText;
@@ -21,7 +22,12 @@ public final class TableChanges {
             return KEYWORD.matcher(sql).find()
                     ? Optional.ofNullable(TableStatement.extractChange(new QueryText(sql)))
                     : Optional.empty();
-        } catch (SkyshardException | SqlErrors.TokenException _) {
+        } catch (SqlErrors.TokenException _) {
+            return Optional.empty();
+        } catch (SkyshardException e) {
+            if (e.getCode() == ErrorCode.CANCELLED) {
+                throw e;
+            }
             return Optional.empty();
         }
     }

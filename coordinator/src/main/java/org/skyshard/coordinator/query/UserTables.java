@@ -30,8 +30,12 @@ public interface UserTables {
     /** Opens the result of a job, on which the caller holds a durable pin, as the table {@code qualifiedName}. */
     PinnedTable reopenTable(String jobId, String qualifiedName);
 
-    /** Returns the user's personal tables, with unqualified names. */
-    List<TableSchema> listPersonalTables(String user, UserRole role);
+    /**
+     * Returns the user's personal tables, with unqualified names.
+     *
+     * @param needsColumns whether a table whose replicas are unreachable is an error, instead of being listed without columns
+     */
+    List<TableSchema> listPersonalTables(String user, UserRole role, boolean needsColumns);
 
     /** Runs CREATE TABLE or DROP TABLE, and waits for its result. */
     QueryResult executeTableChange(QueryRequest request);

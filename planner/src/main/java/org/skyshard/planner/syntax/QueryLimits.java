@@ -1,6 +1,7 @@
 package org.skyshard.planner.syntax;
 
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
 
 /** The documented limits on the size of a statement. */
@@ -23,8 +24,9 @@ public enum QueryLimits {
         this.maximum = maximum;
     }
 
-    /** Throws LIMIT_EXCEEDED, naming this limit, if the count is above it. */
+    /** Throws LIMIT_EXCEEDED, naming this limit, if the count is above it. Every phase of planning calls this, so it also ends a cancelled one. */
     public void check(long count) {
+        Preemption.checkInterrupt();
         if (count > maximum) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "the query exceeds the limit of " + maximum + " " + unit);

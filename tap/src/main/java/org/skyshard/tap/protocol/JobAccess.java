@@ -34,6 +34,23 @@ public record JobAccess(JobService jobService) {
         return job;
     }
 
+    /** Returns the job with its unabbreviated parameters. */
+    public JobStatus completeParameters(JobStatus job) {
+        return job.abbreviated() ? job.withParameters(jobService.readParameters(job.id())) : job;
+    }
+
+    /** Like {@link #completeParameters}, but leaves them abbreviated if the request is unreachable. */
+    JobStatus tryCompleteParameters(JobStatus job) {
+        try {
+            return completeParameters(job);
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            return job;
+        }
+    }
+
     /** Applies the request's UWS filters. Anonymous callers of a shared server have one name, so they can list nothing. */
     public List<JobStatus> listOwnJobs(HttpCall call) {
         JobListFilter filter = JobListFilter.parseFilter(call.getParameters());

@@ -47,7 +47,10 @@ public final class JobReadRoutes implements Routes {
         addTextRoute(router, "destruction", job -> UwsTimes.formatTime(job.destructionTime()));
         addTextRoute(router, "owner", JobStatus::user);
         addRoute(router, "/{id}/error", this::sendError);
-        addRoute(router, "/{id}/parameters", call -> call.sendXml(UwsDocuments.formatParameters(jobs.getOwnJob(call))));
+        addRoute(
+                router,
+                "/{id}/parameters",
+                call -> call.sendXml(UwsDocuments.formatParameters(jobs.completeParameters(jobs.getOwnJob(call)))));
         addRoute(router, "/{id}/parameters/{name}", this::sendParameter);
         addRoute(
                 router,
@@ -77,7 +80,8 @@ public final class JobReadRoutes implements Routes {
                         jobs.getRecentOwnJob(call).id(),
                         phase,
                         Duration.ofSeconds(seconds < 0 ? MAX_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS)));
-        call.sendXml(UwsDocuments.formatJob(job, jobs.findProgress(job), call.getBaseUrl()));
+        call.sendXml(
+                UwsDocuments.formatJob(jobs.tryCompleteParameters(job), jobs.findProgress(job), call.getBaseUrl()));
     }
 
     private void sendError(HttpCall call) throws IOException {
@@ -93,7 +97,8 @@ public final class JobReadRoutes implements Routes {
 
     private void sendParameter(HttpCall call) throws IOException {
         String name = call.getPathParameter("name");
-        String value = jobs.getOwnJob(call).parameters().get(name.toUpperCase(Locale.ROOT));
+        String value =
+                jobs.completeParameters(jobs.getOwnJob(call)).parameters().get(name.toUpperCase(Locale.ROOT));
         if (value == null) {
             throw new SkyshardException(ErrorCode.NOT_FOUND, "the job has no parameter " + name);
         }

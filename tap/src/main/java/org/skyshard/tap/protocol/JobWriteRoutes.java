@@ -55,7 +55,7 @@ public final class JobWriteRoutes implements Routes {
             }
         });
         addChangeRoute(router, "parameters", this::updateJob);
-        addChangeRoute(router, "phase", (call, job) -> changePhase(job, getRequiredValue(call, "PHASE")));
+        addChangeRoute(router, "phase", (call, job) -> changePhase(call, job, getRequiredValue(call, "PHASE")));
         addChangeRoute(
                 router, "destruction", (call, job) -> setDestruction(job, getRequiredValue(call, "DESTRUCTION")));
         addChangeRoute(
@@ -103,7 +103,7 @@ public final class JobWriteRoutes implements Routes {
         event.setJobId(job.id());
         applyLimits(request, job);
         if (run && !startAtOnce) {
-            startJob(job);
+            startJob(call, job);
         }
         call.sendRedirect(UwsDocuments.getJobPath(job));
     }
@@ -122,7 +122,7 @@ public final class JobWriteRoutes implements Routes {
         applyLimits(request, job);
         String phase = request.getValue("PHASE");
         if (phase != null) {
-            changePhase(jobService.getJob(job.id()), phase);
+            changePhase(call, jobService.getJob(job.id()), phase);
         }
     }
 
@@ -137,12 +137,13 @@ public final class JobWriteRoutes implements Routes {
         }
     }
 
-    private void changePhase(JobStatus job, String phase) {
+    private void changePhase(HttpCall call, JobStatus job, String phase) {
         switch (phase.toUpperCase(Locale.ROOT)) {
             case "RUN" -> {
                 // Repeating RUN is harmless, so a client may retry after losing the response.
                 if (job.phase() == JobPhase.PENDING) {
-                    startJob(job);
+                    context.quotas().checkJobStart(job.user());
+                    startJob(call, job);
                 } else if (job.phase().isFinal()) {
                     throw new SkyshardException(
                             ErrorCode.CONFLICT, "job " + job.id() + " is " + job.phase() + " and cannot run again");
@@ -155,10 +156,10 @@ public final class JobWriteRoutes implements Routes {
         }
     }
 
-    private void startJob(JobStatus job) {
-        String parameterError = findParameterError(job.parameters());
+    private void startJob(HttpCall call, JobStatus job) {
+        String parameterError = findParameterError(jobs.completeParameters(job).parameters());
         if (parameterError == null) {
-            jobService.startJob(job.id());
+            jobService.startJob(job.id(), call.getUserRole());
         } else {
             jobService.failJob(job.id(), parameterError);
         }

@@ -6,26 +6,32 @@ import com.google.common.util.concurrent.Striped;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.tap.security.Quota;
 
 /**
  * Refuses requests beyond a user's quota. Job quotas are checked against the cluster's job list; simultaneous requests
  * to different coordinators can exceed them by one job for each coordinator.
  */
-public final class QuotaEnforcer {
+public final class QuotaEnforcer implements JobPolicy {
     private final Function<String, Quota> quotas;
+    private final BiFunction<String, UserRole, UserRole> roleLimits;
     private final JobService jobService;
     private final Multiset<String> syncQueryUsers = ConcurrentHashMultiset.create();
     private final Striped<Lock> userLocks = Striped.lazyWeakLock(1024);
 
-    public QuotaEnforcer(Function<String, Quota> quotas, JobService jobService) {
+    public QuotaEnforcer(
+            Function<String, Quota> quotas, BiFunction<String, UserRole, UserRole> roleLimits, JobService jobService) {
+        this.roleLimits = roleLimits;
         this.quotas = quotas;
         this.jobService = jobService;
     }
@@ -55,7 +61,13 @@ public final class QuotaEnforcer {
         syncQueryUsers.remove(user);
     }
 
-    JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
+    @Override
+    public UserRole limitRole(String user, UserRole role) {
+        return roleLimits.apply(user, role);
+    }
+
+    @Override
+    public JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
         Quota quota = quotas.apply(user);
         if (quota.maxActiveJobs() == null
                 && quota.maxStoredJobs() == null
@@ -69,16 +81,28 @@ public final class QuotaEnforcer {
             List<JobStatus> jobs = jobService.listJobs(user, JobListFilter.MAX_JOB_COUNT);
             long activeCount =
                     jobs.stream().filter(job -> !job.phase().isFinal()).count();
-            long rowCount = jobs.stream().mapToLong(JobStatus::rowCount).sum();
             checkUsage(user, "max_active_jobs", activeCount, quota.maxActiveJobs(), "wait for a job, or abort one");
             checkUsage(user, "max_stored_jobs", jobs.size(), quota.maxStoredJobs(), "delete a job");
-            checkUsage(user, "max_stored_rows", rowCount, quota.maxStoredRows(), "delete a job with a large result");
-            long byteCount = jobs.stream().mapToLong(JobStatus::byteCount).sum();
-            checkUsage(user, "max_stored_bytes", byteCount, quota.maxStoredBytes(), "delete a job with a large result");
+            checkStoredResults(user, quota, jobs);
             return creator.get();
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Refuses to start a PENDING job, which may have been created before the user's results reached a quota. */
+    void checkJobStart(String user) {
+        Quota quota = quotas.apply(user);
+        if (quota.maxStoredRows() != null || quota.maxStoredBytes() != null) {
+            checkStoredResults(user, quota, jobService.listJobs(user, JobListFilter.MAX_JOB_COUNT));
+        }
+    }
+
+    private static void checkStoredResults(String user, Quota quota, List<JobStatus> jobs) {
+        long rowCount = jobs.stream().mapToLong(JobStatus::rowCount).sum();
+        checkUsage(user, "max_stored_rows", rowCount, quota.maxStoredRows(), "delete a job with a large result");
+        long byteCount = jobs.stream().mapToLong(JobStatus::byteCount).sum();
+        checkUsage(user, "max_stored_bytes", byteCount, quota.maxStoredBytes(), "delete a job with a large result");
     }
 
     private static void checkUsage(String user, String name, long usage, @Nullable Number limit, String remedy) {

@@ -26,6 +26,10 @@ import org.skyshard.tap.monitoring.QueryEvent;
 public final class ResultRoutes implements Routes {
     private static final String RESULTS_PATTERN = "/tap/async/{id}/results";
 
+    private interface Download {
+        void sendResponse() throws IOException;
+    }
+
     private final TapBackend backend;
     private final ProtocolContext context;
     private final JobAccess jobs;
@@ -78,8 +82,26 @@ public final class ResultRoutes implements Routes {
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
-        try (QueryResult result = file.openResult()) {
-            event.setResult(result, context.resultSender().sendFile(call, file, result));
+        sendOrForward(call, () -> {
+            try (QueryResult result = file.openResult()) {
+                event.setResult(result, context.resultSender().sendFile(call, file, result));
+            }
+        });
+    }
+
+    /** The failed reads of a download may be what shows that this coordinator is cut off. */
+    private void sendOrForward(HttpCall call, Download download) throws IOException {
+        boolean wasForwarding = backend.getQueryService().isForwarding();
+        try {
+            download.sendResponse();
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()
+                    || call.hasStartedBody()
+                    || wasForwarding
+                    || !backend.getQueryService().isForwarding()) {
+                throw e;
+            }
+            download.sendResponse();
         }
     }
 
@@ -99,9 +121,12 @@ public final class ResultRoutes implements Routes {
                     + query;
             parts.add(new ResultPartList.Part(name, url, part.getRowCount(job.rowCount())));
         }
-        try (QueryResult result = openResult(job)) {
-            call.sendJson(new ResultPartList(result.getRelease(), result.getRowCount(), result.isOverflow(), parts));
-        }
+        sendOrForward(call, () -> {
+            try (QueryResult result = openResult(job)) {
+                call.sendJson(
+                        new ResultPartList(result.getRelease(), result.getRowCount(), result.isOverflow(), parts));
+            }
+        });
     }
 
     /** A client that did not use a coordinator's own URL is behind a proxy or a tunnel, and may reach no other. */
@@ -144,6 +169,6 @@ public final class ResultRoutes implements Routes {
                     "job " + job.id() + " is " + job.phase() + " and has no result"
                             + (job.error() == null ? "" : ": " + job.error().getMessage()));
         }
-        return job;
+        return job.parameters().isEmpty() ? jobs.completeParameters(job) : job;
     }
 }

@@ -48,7 +48,8 @@ public final class SyncRoutes implements Routes {
         } catch (RedirectException redirect) {
             Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
             boolean needsPost = parameters.containsKey("UPLOAD")
-                    || TableChanges.findChange(parameters.getOrDefault("QUERY", "")).isPresent();
+                    || TableChanges.findChange(parameters.getOrDefault("QUERY", ""))
+                            .isPresent();
             call.redirectToServer(redirect.getBaseUrl(), needsPost ? null : parameters);
         }
     }
@@ -73,7 +74,8 @@ public final class SyncRoutes implements Routes {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
         event.setParameters(parameters);
         QueryParameters query = QueryParameters.parseParameters(parameters);
-        if (!call.getMethod().equals("POST") && TableChanges.findChange(query.sql()).isPresent()) {
+        if (!call.getMethod().equals("POST")
+                && TableChanges.findChange(query.sql()).isPresent()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "CREATE TABLE and DROP TABLE need the method POST, but the request has " + call.getMethod());

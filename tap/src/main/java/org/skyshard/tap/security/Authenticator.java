@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.tap.security.JwtVerifier.Identity;
 
 /** Turns an Authorization header into a user. Thread-safe. */
@@ -65,6 +66,20 @@ public final class Authenticator implements AutoCloseable {
 
     public boolean allowsAnonymous() {
         return allowAnonymous || !hasCredentials();
+    }
+
+    /** Withdraws the operator role from a user who no longer has it. Only a token shows the role of an identity provider's user. */
+    public UserRole limitRole(String name, UserRole role) {
+        if (role != UserRole.OPERATOR
+                || !hasCredentials()
+                || (jwtVerifier != null && name.startsWith(JwtVerifier.NAME_PREFIX))) {
+            return role;
+        }
+        Account account = accountsByName.get(name);
+        if (account != null && account.operator()) {
+            return role;
+        }
+        return name.equals(User.ANONYMOUS_NAME) ? UserRole.ANONYMOUS : UserRole.USER;
     }
 
     /** Returns the values of the WWW-Authenticate header. */

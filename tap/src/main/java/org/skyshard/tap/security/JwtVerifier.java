@@ -16,6 +16,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.net.MalformedURLException;
+import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,7 +30,7 @@ import org.skyshard.common.SkyshardException;
 /** Verifies the signature, issuer, audience and lifetime of a JWT. Thread-safe. */
 final class JwtVerifier {
     /** Separates the provider's users from configured accounts, whose names cannot contain a colon. */
-    private static final String NAME_PREFIX = "oidc:";
+    static final String NAME_PREFIX = "oidc:";
 
     private static final int FETCH_TIMEOUT_MILLIS = 5000;
     private static final int MAX_KEY_SET_BYTES = 1 << 20;
@@ -82,6 +83,10 @@ final class JwtVerifier {
             String name = claims.getStringClaim(userClaim);
             if (name == null || name.isEmpty() || claims.getExpirationTime() == null) {
                 throw new BadJOSEException("claim " + userClaim + " or exp is empty");
+            }
+            // Names are stored and hashed as UTF-8, in which an unpaired surrogate would become '?'.
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+                throw new BadJOSEException("claim " + userClaim + " is not valid Unicode");
             }
             boolean operator = settings.operatorGroup() != null
                     && claims.getClaim(Objects.requireNonNullElse(settings.groupsClaim(), "groups"))

@@ -11,7 +11,7 @@
  * @typedef {{schemas: Schema[], examples: Example[]}} Catalog
  * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
  *   estimated_completion: ?string, completed_chunks: number[]}} Progress
- * @typedef {{id: string, phase: string, query: string, release: string, creation_time: string, end_time: ?string,
+ * @typedef {{id: string, phase: string, query: string, abbreviated: boolean, release: string, creation_time: string, end_time: ?string,
  *   row_count: number, error: ?string, progress: ?Progress}} Job
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
  * @typedef {{release: string, overflow: boolean, fields: Field[], rows: (string | null)[][]}} Result

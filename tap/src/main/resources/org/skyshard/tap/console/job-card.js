@@ -63,18 +63,20 @@ function createControls(job, onChange) {
 }
 
 /**
- * @param {string} query
+ * @param {Job} initialJob
  * @param {() => void} onChange called after the job was aborted or deleted
  * @returns {{element: HTMLElement, updateCard: (job: Job) => void}}
  */
-export function createJobCard(query, onChange) {
+export function createJobCard({ id, query, abbreviated }, onChange) {
+  const fetchQuery = async () => (abbreviated ? (await sendRequest(`tap/async/${id}/parameters/query`)).text() : query);
+  const copyQuery = createClickHandler(() => fetchQuery().then(loadQuery, showError));
   const [phase, summary] = [createSpan("", ""), createSpan("spacer", "")];
   const [details, failure, controls] = ["details", "failure", "toolbar"].map(className => createElement("div", { className }));
   const progress = createElement("progress", {});
   const element = createElement(
     "div", { className: "job" },
     createElement("div", { className: "toolbar" }, phase, summary),
-    createElement("button", { className: "query", title: "Copy to the editor", onclick: () => loadQuery(query) }, query),
+    createElement("button", { className: "query", title: "Copy to the editor", onclick: copyQuery }, query),
     details, progress, failure, controls);
   let controlState = "";
   /** @param {Job} job */

@@ -73,7 +73,7 @@ export async function refreshJobs(user) {
   olderButton.hidden = jobs.length === allJobs.length && !(jobs.length > PAGE_SIZE && isActive(jobs[jobs.length - 1]));
   activeCount = jobs.filter(isActive).length;
   cardsById = new Map(jobs.map(job => {
-    const card = cardsById.get(job.id) ?? createJobCard(job.query, () => {
+    const card = cardsById.get(job.id) ?? createJobCard(job, () => {
       finishedJobs.delete(job.id);
       notifyChange();
     });

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -165,11 +166,15 @@ class JobCommitTest {
 
     @Test
     void readsTheReleaseThatItNamesAfterTheCommitOfItsPinsFails() {
+        String sql = "SELECT COUNT(*) FROM object WHERE SIN(ra) < 2";
         FAULT.set(new CommitFault(record -> !record.getManifestHash().isEmpty(), _ -> {
+            // A scan that did not wait for the commit would end meanwhile.
+            peer.fetchRows(sql);
+            Concurrency.sleepFor(Duration.ofSeconds(2));
             releases.publishRelease("dr2");
             throw createOutage();
         }));
-        JobSummary job = waitForJob(submitJob("SELECT COUNT(*) FROM object WHERE SIN(ra) < 2"));
+        JobSummary job = waitForJob(submitJob(sql));
         assertThat(job.release()).isEqualTo("dr2");
         assertThat(peer.openResult(job.id()).readCsvRows()).containsExactly(List.of("700"));
     }

@@ -116,8 +116,13 @@ public final class JobFiles {
         return parseMessage(files.readFile(FileReference.fromMessage(file)), parser);
     }
 
-    public Payload writePayload(String jobId, MessageLite message) {
-        return writePayload(jobId, message, MAXIMUM_INLINE_BYTES);
+    public Payload writePayload(String jobId, JobRequest request) {
+        Payload payload = writePayload(jobId, request, MAXIMUM_INLINE_BYTES);
+        return payload.hasFile()
+                ? payload.toBuilder()
+                        .setSummary(JobRequests.createSummary(request))
+                        .build()
+                : payload;
     }
 
     /** The records of tables never expire, so less of them is kept in the metadata store. */
@@ -177,7 +182,7 @@ public final class JobFiles {
                 .toList();
     }
 
-    private static <T> T parseMessage(byte[] bytes, Parser<T> parser) {
+    static <T> T parseMessage(byte[] bytes, Parser<T> parser) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

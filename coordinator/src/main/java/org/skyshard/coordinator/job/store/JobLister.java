@@ -9,7 +9,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.coordinator.protocol.JobRecord;
 
-/** Lists a user's jobs, newest first, with every change that was acknowledged before the call. */
+/** Lists a user's jobs, newest first, with every change that was acknowledged before the call. The records are abbreviated. */
 public record JobLister(MetadataStore metadata, JobStore store) {
     private static final int CONCURRENT_DIRECTORY_COUNT = 16;
 
@@ -48,6 +48,7 @@ public record JobLister(MetadataStore metadata, JobStore store) {
     private List<JobRecord> readRecords(String user, Stream<String> ids) {
         return ids.flatMap(id -> store.findRecord(id).stream())
                 .filter(record -> JobStore.isVisible(record) && record.getUser().equals(user))
+                .map(JobRequests::abbreviateRecord)
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.job.store;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -19,7 +20,8 @@ public record JobViews(JobFiles files) {
                 record.getId(),
                 record.getUser(),
                 getPhase(record),
-                files.readRequest(record).getParametersMap(),
+                readParameters(record),
+                record.getRequest().hasFile() || record.getRequest().hasSummary(),
                 Instant.ofEpochMilli(record.getCreationTime()),
                 toInstant(record.getStartTime()),
                 toInstant(record.getEndTime()),
@@ -29,6 +31,17 @@ public record JobViews(JobFiles files) {
                 TableDirectory.holdsTable(record) ? 1 : record.getRowCount(),
                 getStoredBytes(record),
                 record.hasError() ? Failures.toException(record.getError()) : null);
+    }
+
+    private Map<String, String> readParameters(JobRecord record) {
+        try {
+            return JobRequests.readSummary(files, record).getParametersMap();
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            return Map.of();
+        }
     }
 
     /** A job that failed or was aborted has deleted its output, and tables have their own quota. */

@@ -1,5 +1,13 @@
 package org.skyshard.coordinator.job.store;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.skyshard.common.DataType;
@@ -46,6 +54,25 @@ public final class StoredTables {
     }
 
     public static StoredTable encodeTable(AttachedTable table) {
+        return encodeSchema(table)
+                .addAllFrames(
+                        table.batches().stream().map(FrameCodec::encodeFrame).toList())
+                .build();
+    }
+
+    /** Returns the bytes of {@link #encodeTable} in pieces, each of which is encoded whenever it is reached. */
+    static Iterable<byte[]> encodeLazily(AttachedTable table) {
+        return Iterables.concat(
+                List.of(encodeSchema(table).build().toByteArray()),
+                Iterables.transform(
+                        table.batches(),
+                        batch -> StoredTable.newBuilder()
+                                .addFrames(FrameCodec.encodeFrame(batch))
+                                .build()
+                                .toByteArray()));
+    }
+
+    private static StoredTable.Builder encodeSchema(AttachedTable table) {
         StoredTable.Builder stored = StoredTable.newBuilder()
                 .setName(table.schema().name())
                 .addAllColumns(encodeColumns(table.schema().columns()));
@@ -57,14 +84,35 @@ public final class StoredTables {
                     .setDistinctCount(statistics.distinctCount())
                     .setByteCount(statistics.byteCount());
         }
-        table.batches().forEach(batch -> stored.addFrames(FrameCodec.encodeFrame(batch)));
-        return stored.build();
+        return stored;
     }
 
     public static AttachedTable decodeTable(StoredTable stored) {
-        List<Batch> batches = stored.getFramesList().stream()
-                .map(frame -> Objects.requireNonNull(new FrameCodec.Reader().readFrame(frame.newInput())))
-                .toList();
+        return createTable(
+                stored,
+                stored.getFramesList().stream().map(StoredTables::decodeFrame).toList());
+    }
+
+    /** Decodes a serialized {@link StoredTable} frame by frame. */
+    static AttachedTable readTable(InputStream stream) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(stream);
+        UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
+        List<Batch> batches = new ArrayList<>();
+        for (int tag; (tag = input.readTag()) != 0; ) {
+            if (WireFormat.getTagFieldNumber(tag) == StoredTable.FRAMES_FIELD_NUMBER) {
+                batches.add(decodeFrame(input.readBytes()));
+            } else {
+                otherFields.mergeFieldFrom(tag, input);
+            }
+        }
+        return createTable(StoredTable.parseFrom(otherFields.build().toByteString()), batches);
+    }
+
+    private static Batch decodeFrame(ByteString frame) {
+        return Objects.requireNonNull(new FrameCodec.Reader().readFrame(frame.newInput()));
+    }
+
+    private static AttachedTable createTable(StoredTable stored, List<Batch> batches) {
         List<ColumnStatistics> statistics = stored.getStatisticsList().stream()
                 .map(column -> new ColumnStatistics(
                         column.getNullCount(),

@@ -172,7 +172,7 @@ public final class PersonalTables implements UserTables {
 
     /** Lists nothing without a quorum, so that the schemas of the releases stay available. */
     @Override
-    public List<TableSchema> listPersonalTables(String user, UserRole role) {
+    public List<TableSchema> listPersonalTables(String user, UserRole role, boolean needsColumns) {
         if (role == UserRole.ANONYMOUS || !membership.isConnected()) {
             return List.of();
         }
@@ -180,18 +180,17 @@ public final class PersonalTables implements UserTables {
                         listCurrentEntries(user),
                         entry -> store.findRecord(entry.getJobId())
                                 .filter(TableDirectory::holdsTable)
-                                .map(this::describeTable))
+                                .map(record -> describeTable(record, needsColumns)))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    /** A table whose replicas are unreachable is listed without columns. */
-    private TableSchema describeTable(JobRecord record) {
+    private TableSchema describeTable(JobRecord record, boolean needsColumns) {
         try {
             return results.describeTable(record, record.getTableName());
         } catch (SkyshardException e) {
-            if (!e.getCode().isRetryable()) {
+            if (needsColumns || !e.getCode().isRetryable()) {
                 throw e;
             }
             return ResultTables.createSchema(record, record.getTableName(), List.of());

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -13,14 +14,17 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.planner.api.TableChange;
 
 /** Runs a synchronous statement that must be durable as a job, which is deleted afterwards. Its result is one row. */
-public record SynchronousJobs(JobService jobs) {
+public record SynchronousJobs(JobService jobs, Supplier<JobPolicy> policy) {
     private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
 
     static QueryResult createResult(String release, List<ColumnSchema> columns, Batch rows) {
@@ -39,7 +43,13 @@ public record SynchronousJobs(JobService jobs) {
         if (!request.defaultRelease().isEmpty()) {
             parameters.put("RELEASE", request.defaultRelease());
         }
-        JobStatus job = jobs.createJob(request.user(), request.role(), parameters, request.uploads(), true);
+        Supplier<JobStatus> creator =
+                () -> jobs.createJob(request.user(), request.role(), parameters, request.uploads(), true);
+        // DROP TABLE scans and stores nothing, and a user at a quota must be able to free space.
+        boolean createsTable = TableChanges.findChange(request.sql())
+                .filter(change -> change.kind() == TableChange.Kind.CREATE)
+                .isPresent();
+        JobStatus job = createsTable ? policy.get().createJobWithinQuota(request.user(), creator) : creator.get();
         String jobId = job.id();
         try {
             while (!job.phase().isFinal()) {
@@ -57,7 +67,12 @@ public record SynchronousJobs(JobService jobs) {
                         Batches.copy(Objects.requireNonNull(rows.readBatch())));
             }
         } finally {
-            Thread.startVirtualThread(() -> deleteJob(jobId));
+            if (job.phase().isFinal()) {
+                // The job must not count towards the quotas of the user's next statement.
+                deleteJob(jobId);
+            } else {
+                Thread.startVirtualThread(() -> deleteJob(jobId));
+            }
         }
     }
 

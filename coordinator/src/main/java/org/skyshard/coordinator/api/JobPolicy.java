@@ -1,0 +1,24 @@
+package org.skyshard.coordinator.api;
+
+import java.util.function.Supplier;
+
+/** The HTTP layer's rules on users, for the work that the job system does outside a request on a job. */
+public interface JobPolicy {
+    JobPolicy UNRESTRICTED = new JobPolicy() {
+        @Override
+        public JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
+            return creator.get();
+        }
+
+        @Override
+        public UserRole limitRole(String user, UserRole role) {
+            return role;
+        }
+    };
+
+    /** Runs {@code creator}, or throws LIMIT_EXCEEDED if the user may have no further job. */
+    JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator);
+
+    /** Returns the role with which a job is planned now, if it was started with {@code role}. */
+    UserRole limitRole(String user, UserRole role);
+}
