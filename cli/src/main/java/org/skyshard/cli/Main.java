@@ -2,6 +2,7 @@ package org.skyshard.cli;
 
 import com.google.common.collect.ImmutableMap;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.skyshard.cli.benchmark.BenchmarkCommand;
@@ -50,6 +51,12 @@ public final class Main {
 
     /** Runs a command and returns its exit status: 0, 1 after a failure, or 2 after invalid usage. */
     public static int runCommand(String... arguments) {
+        // The JVM decodes arguments in the locale's character set, and replaces what it cannot decode.
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+            System.err.println("skyshard: an argument is not valid text in the locale's character set "
+                    + System.getProperty("native.encoding") + "; set LC_ALL to a locale that matches it");
+            return CommandLine.ExitCode.USAGE;
+        }
         CommandLine commandLine = new CommandLine(new Main());
         String name = arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
         COMMANDS.forEach((candidate, command) -> {

@@ -191,7 +191,7 @@ class ResultDownloadTest extends ServerFixture {
         CRC32C checksum = new CRC32C();
         for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
             HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
-            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-5\"");
+            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-6\"");
             checksum.update(response.body());
         }
         assertThat(checksum.getValue()).isEqualTo(1696831184L);

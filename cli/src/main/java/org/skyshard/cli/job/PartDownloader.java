@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.cli.terminal.StatusLine;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
@@ -35,7 +36,8 @@ import org.skyshard.tap.http.Json;
 
 /**
  * Downloads the parts of a result in parallel, through all coordinators that the part list names. They are collected in a
- * hidden sibling of the output directory, which is renamed once it has all of them, and from which a later run continues.
+ * hidden directory, from which a later run continues. Once that has all parts, it becomes the output directory, or its files move into
+ * the existing one, which may be a mount point, a working directory or private.
  */
 final class PartDownloader {
     private static final int ATTEMPTS_PER_COORDINATOR = 3;
@@ -48,6 +50,7 @@ final class PartDownloader {
     private final String format;
     private final Path outputDirectory;
     private final Path stagingDirectory;
+    private final boolean fillsDirectory;
     private final List<TapClient> clients = new ArrayList<>();
 
     /** Fails unless the output directory is empty, or absent from an existing directory. */
@@ -57,17 +60,21 @@ final class PartDownloader {
         outputDirectory = Files.exists(directory)
                 ? directory.toRealPath()
                 : directory.toAbsolutePath().normalize();
-        if (Files.exists(outputDirectory)
+        fillsDirectory = Files.exists(outputDirectory);
+        String suffix = URLEncoder.encode(jobId + "." + format, StandardCharsets.UTF_8) + ".incomplete";
+        stagingDirectory = fillsDirectory
+                ? outputDirectory.resolve("." + suffix)
+                : outputDirectory.resolveSibling("." + outputDirectory.getFileName() + "." + suffix);
+        if (fillsDirectory
                 ? !Files.isDirectory(outputDirectory)
-                        || !MoreFiles.listFiles(outputDirectory).isEmpty()
+                        || !Files.exists(stagingDirectory)
+                                && !MoreFiles.listFiles(outputDirectory).isEmpty()
                 : !Files.isDirectory(outputDirectory.resolveSibling(""))) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "--output-directory " + directory
                             + " must be an empty directory, or a new name in an existing one");
         }
-        stagingDirectory = outputDirectory.resolveSibling("." + outputDirectory.getFileName() + "."
-                + URLEncoder.encode(jobId + "." + format, StandardCharsets.UTF_8) + ".incomplete");
     }
 
     ResultPartList downloadParts(TapClient client, int connectionCount) throws IOException, InterruptedException {
@@ -122,7 +129,16 @@ final class PartDownloader {
                 Files.delete(file);
             }
         }
-        Files.move(stagingDirectory, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
+        if (fillsDirectory) {
+            for (Path file : partFiles) {
+                Files.move(file, outputDirectory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            }
+            Files.delete(stagingDirectory);
+        } else {
+            Files.move(stagingDirectory, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
+            LocalFileStore.syncPath(outputDirectory.resolveSibling(""));
+        }
+        LocalFileStore.syncPath(outputDirectory);
     }
 
     private Path resolveFile(ResultPartList.Part part) {

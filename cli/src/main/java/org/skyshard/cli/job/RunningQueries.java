@@ -30,8 +30,13 @@ record RunningQueries(TapClient client) {
     }
 
     void cancelQuery(String queryId) {
-        var _ = client.sendJson(
+        String response = client.sendJson(
                 "POST", "/admin/queries/" + URLEncoder.encode(queryId, StandardCharsets.UTF_8) + "/cancel", "");
+        if (!response.strip().equals("cancelled")) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    client.getBaseUrl() + " did not confirm the cancellation of query " + queryId);
+        }
     }
 
     static void printListing(Listing listing) {

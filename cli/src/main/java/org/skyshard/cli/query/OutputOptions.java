@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.cli.terminal.TextTable;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapResult;
@@ -70,7 +71,9 @@ public final class OutputOptions {
                         outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".part");
                 partialFile.toFile().deleteOnExit();
                 writeFile(result, partialFile);
+                LocalFileStore.syncPath(partialFile);
                 Files.move(partialFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
+                LocalFileStore.syncPath(outputFile.toAbsolutePath().resolveSibling(""));
             }
         } catch (IOException e) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + e.getMessage(), e);

@@ -58,7 +58,7 @@ public final class ReleaseClient implements AutoCloseable {
     }
 
     public void publishRelease(String name) {
-        client.sendJson("POST", getPath(name) + "/publish", "");
+        var _ = sendRequest("POST", getPath(name) + "/publish", null, Object[].class);
     }
 
     /** Returns one line for each problem. */

@@ -10,7 +10,8 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.StringEntity;
@@ -26,6 +27,8 @@ import org.skyshard.common.client.HttpTransport.Response;
 public final class TapClient implements AutoCloseable {
 
     private static final Duration JOB_REQUEST_TIMEOUT = Duration.ofSeconds(90);
+
+    private static final Pattern JOB_LOCATION = Pattern.compile("[^?#]*(/tap/async(/[^/?#]+)?)");
 
     private final String baseUrl;
     private final Credentials credentials;
@@ -58,28 +61,27 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
-        Response response = sendRequest("POST", "/tap/sync", query.createBody(), Duration.ZERO);
+        Response response = transport.sendRequest(
+                "POST",
+                URI.create(baseUrl + "/tap/sync"),
+                credentials.authorization(),
+                query.createBody(),
+                Duration.ZERO);
         if (response.getStatus() == 303 || response.getStatus() == 307) {
             // The coordinator is cut off from the cluster. The other one gets no credentials.
             var _ = response.readText();
             URI location = response.uri().resolve(response.getHeader("Location"));
-            response = checkStatus(
-                    response.getStatus() == 303
-                            ? transport.sendRequest("GET", location, null, null, Duration.ZERO)
-                            : transport.sendRequest("POST", location, null, query.createBody(), Duration.ZERO));
+            response = (response.getStatus() == 303
+                    ? transport.sendRequest("GET", location, null, null, Duration.ZERO)
+                    : transport.sendRequest("POST", location, null, query.createBody(), Duration.ZERO));
         }
-        return createResult(response);
+        return createResult(checkStatus(response));
     }
 
     /** Creates and starts a job, and returns its ID, which is then durable. */
     public String submitJob(TapQuery query) {
-        Response response = sendRequest(
-                "POST", "/tap/async", query.withParameter("PHASE", "RUN").createBody(), Duration.ZERO);
-        var _ = response.readText();
-        String location = response.getHeader("Location");
-        if (location.isEmpty()) {
-            throw createStatusError(response);
-        }
+        String location = readJobLocation(sendRequest(
+                "POST", "/tap/async", query.withParameter("PHASE", "RUN").createBody(), Duration.ZERO));
         return location.substring(location.lastIndexOf('/') + 1);
     }
 
@@ -130,11 +132,15 @@ public final class TapClient implements AutoCloseable {
     }
 
     public void abortJob(String jobId) {
-        sendJobRequest("POST", jobId, "/phase", TapQuery.createForm(Map.of("PHASE", "ABORT")));
+        var _ = readJobLocation(sendRequest(
+                "POST",
+                getJobPath(jobId) + "/phase",
+                TapQuery.createForm(Map.of("PHASE", "ABORT")),
+                JOB_REQUEST_TIMEOUT));
     }
 
     public void deleteJob(String jobId) {
-        sendJobRequest("DELETE", jobId, "", null);
+        var _ = readJobLocation(sendRequest("DELETE", getJobPath(jobId), null, JOB_REQUEST_TIMEOUT));
     }
 
     /** Returns the body of a GET request for a path such as {@code /admin/counters}. */
@@ -177,16 +183,41 @@ public final class TapClient implements AutoCloseable {
     }
 
     private static TapResult createResult(Response response) {
+        Long rowCount = Longs.tryParse(response.getHeader(TapHeaders.ROW_COUNT));
+        if (rowCount == null) {
+            var _ = response.readText();
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the response from " + response.uri() + " is not a result: it lacks the header "
+                            + TapHeaders.ROW_COUNT);
+        }
         return new TapResult(
                 response.getHeader(TapHeaders.RELEASE),
-                Objects.requireNonNullElse(Longs.tryParse(response.getHeader(TapHeaders.ROW_COUNT)), -1L),
+                rowCount,
                 !response.getHeader(TapHeaders.OVERFLOW).isEmpty(),
                 response.body());
     }
 
-    /** Returns a response whose status is below 400, and otherwise throws the server's error. */
+    /** Returns the Location with which UWS confirms a change. */
+    private static String readJobLocation(Response response) {
+        var _ = response.readText();
+        if (!confirmsJobChange(response)) {
+            throw createStatusError(response);
+        }
+        return response.getHeader("Location");
+    }
+
+    /** A proxy's redirect leads to the request's own path on another server, or to a login page. */
+    private static boolean confirmsJobChange(Response response) {
+        Matcher location = JOB_LOCATION.matcher(response.getHeader("Location"));
+        return response.getStatus() == 303
+                && location.matches()
+                && !response.uri().getRawPath().endsWith(location.group(1));
+    }
+
+    /** Returns a response that reports success, and otherwise throws the server's error. */
     private static Response checkStatus(Response response) {
-        if (response.getStatus() < 400) {
+        if (response.getStatus() / 100 == 2 || confirmsJobChange(response)) {
             return response;
         }
         String body = response.readText();
@@ -201,7 +232,10 @@ public final class TapClient implements AutoCloseable {
     }
 
     private static SkyshardException createStatusError(Response response) {
+        String location = response.getHeader("Location");
         return new SkyshardException(
-                ErrorCode.UNAVAILABLE, "HTTP status " + response.getStatus() + " from " + response.uri());
+                ErrorCode.UNAVAILABLE,
+                "HTTP status " + response.getStatus() + " from " + response.uri()
+                        + (location.isEmpty() ? "" : ", which redirects to " + location));
     }
 }

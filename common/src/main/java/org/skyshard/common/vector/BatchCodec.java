@@ -41,10 +41,7 @@ public final class BatchCodec {
      */
     public static ByteBuffer encode(Batch batch, @Nullable ByteBuffer reusable) {
         int rowCount = batch.rowCount();
-        List<ColumnVector> columns = new ArrayList<>(batch.columns());
-        columns.replaceAll(column -> column instanceof BytesColumn strings && !hasEntryPerRow(strings, rowCount)
-                ? Vectors.copyRange(column, 0, rowCount)
-                : column);
+        List<ColumnVector> columns = compactDictionaries(batch).columns();
         long totalBytes = HEADER_BYTES;
         for (ColumnVector column : columns) {
             totalBytes += getEncodedBytes(column, rowCount);
@@ -61,6 +58,16 @@ public final class BatchCodec {
             writeColumn(output, column, rowCount);
         }
         return output.flip();
+    }
+
+    /** Returns the batch with the dictionaries that it has after encoding and decoding: without entries that no row uses. */
+    public static Batch compactDictionaries(Batch batch) {
+        int rowCount = batch.rowCount();
+        List<ColumnVector> columns = new ArrayList<>(batch.columns());
+        columns.replaceAll(column -> column instanceof BytesColumn strings && !hasEntryPerRow(strings, rowCount)
+                ? Vectors.copyRange(column, 0, rowCount)
+                : column);
+        return new Batch(rowCount, columns);
     }
 
     /** Returns the row count of the batch at the buffer's position. */

@@ -1,6 +1,5 @@
 package org.skyshard.exchange.partial;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
@@ -13,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -29,7 +29,8 @@ import org.skyshard.executor.api.FrameCodec;
  *
  * @param frames the contents of a file that was kept in memory for lack of disk space; {@code path} is then only its name
  */
-public record PartialFile(Path path, PartialIndex index, @Nullable ByteString frames) {
+public record PartialFile(
+        Path path, PartialIndex index, @Nullable ByteString frames) {
     static final String INDEX_SUFFIX = ".index";
     static final int FORMAT_VERSION = 1;
 

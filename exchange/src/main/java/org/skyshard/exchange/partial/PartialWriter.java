@@ -202,7 +202,10 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                         .addExtentOffsets(extent.offset())
                         .addExtentLengths(extent.length());
             }
-            scope.addFile(new PartialFile(sealedPath, index.build(), file instanceof ByteString.Output frames ? frames.toByteString() : null));
+            scope.addFile(new PartialFile(
+                    sealedPath,
+                    index.build(),
+                    file instanceof ByteString.Output frames ? frames.toByteString() : null));
             path = null;
             return scope.setHolder(partial);
         } catch (IOException e) {
@@ -246,10 +249,10 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
             extent = extent.concat(frames.get(index));
             if (extent.size() >= MAXIMUM_EXTENT_BYTES || index == frames.size() - 1) {
                 if (file instanceof ByteString.Output) {
- scope.reserveMemoryFile(fileByteCount, extent.size());
-} else {
-scope.reserveDisk(extent.size());
-}
+                    scope.reserveMemoryFile(fileByteCount, extent.size());
+                } else {
+                    scope.reserveDisk(extent.size());
+                }
                 extents.add(new Extent(partition, fileByteCount, extent.size()));
                 fileByteCount += extent.size();
                 // ByteString.writeTo would allocate a copy.
@@ -271,9 +274,9 @@ scope.reserveDisk(extent.size());
         try {
             drainBuffer(_ -> {});
             if (path != null && file instanceof ByteString.Output) {
- scope.getMemory().release(fileByteCount);
- path = null;
- } else if (path != null) {
+                scope.getMemory().release(fileByteCount);
+                path = null;
+            } else if (path != null) {
                 QueryScope.deleteTree(path);
                 scope.reserveDisk(-fileByteCount);
                 path = null;

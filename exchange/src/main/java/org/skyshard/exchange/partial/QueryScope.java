@@ -1,9 +1,5 @@
 package org.skyshard.exchange.partial;
 
-import org.skyshard.cluster.node.NodeRole;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -12,12 +8,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.Partial;
@@ -176,7 +176,8 @@ public final class QueryScope {
     }
 
     PartialFile getFile(String name) {
-        return Objects.requireNonNullElseGet(memoryFiles.get(name), () -> owner.openFiles.get(findPath(name), PartialFile::openFile));
+        return Objects.requireNonNullElseGet(
+                memoryFiles.get(name), () -> owner.openFiles.get(findPath(name), PartialFile::openFile));
     }
 
     /** Returns the part of {@code partial} whose files exist and pass {@code verification}, or the default instance. */
@@ -184,7 +185,8 @@ public final class QueryScope {
         List<Partial> intact = new ArrayList<>();
         for (String name : Partials.listFileNames(partial)) {
             try {
-                PartialFile file = Objects.requireNonNullElseGet(memoryFiles.get(name), () -> PartialFile.openFile(findPath(name)));
+                PartialFile file = Objects.requireNonNullElseGet(
+                        memoryFiles.get(name), () -> PartialFile.openFile(findPath(name)));
                 verification.accept(file);
                 intact.add(file.index().getPartial());
             } catch (SkyshardException e) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.RowRangeSource;
@@ -57,6 +58,8 @@ public final class SegmentReader {
             } else if (batch == null) {
                 return new Segment(batches, true);
             } else if (batch.rowCount() > 0) {
+                // The segments must not depend on whether another coordinator has forwarded the batch.
+                batch = BatchCodec.compactDictionaries(batch);
                 batches.add(batch);
                 for (ColumnVector column : batch.columns()) {
                     byteCount += VECTOR_OVERHEAD_BYTES

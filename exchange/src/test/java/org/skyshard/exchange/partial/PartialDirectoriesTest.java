@@ -1,16 +1,16 @@
 package org.skyshard.exchange.partial;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.file.DataDirectory;
@@ -61,18 +61,22 @@ class PartialDirectoriesTest {
         QueryScopes scopes = openScopes(List.of(directory), 1, NodeRole.COORDINATOR, Long.MAX_VALUE);
         QueryScope scope = scopes.addTask(JOB, false, () -> {});
         List<ByteString> frames = IntStream.range(0, 20)
-                .mapToObj(index -> ByteString.copyFromUtf8(Character.toString('a' + index).repeat(1 << 20)))
+                .mapToObj(index ->
+                        ByteString.copyFromUtf8(Character.toString('a' + index).repeat(1 << 20)))
                 .toList();
         try (PartialWriter writer = new PartialWriter(scope, 2, false)) {
             frames.forEach(frame -> writer.writeFrames(1, frame, 1, 0));
             String name = writer.seal(Partial.newBuilder(), 0).getName();
-            assertThat(scopes.getFile(JOB.getId(), name).readPartition(1)).toIterable().isEqualTo(frames);
+            assertThat(scopes.getFile(JOB.getId(), name).readPartition(1))
+                    .toIterable()
+                    .isEqualTo(frames);
         }
         assertThat(directory.resolve("partials")).doesNotExist();
         assertThat(scopes.getReservedMemoryBytes()).isEqualTo(20 << 20);
 
         try (PartialWriter writer = new PartialWriter(scope, 2, false)) {
-            assertThatThrownBy(() -> Collections.nCopies(200, frames.getFirst()).forEach(frame -> writer.writeFrames(0, frame, 1, 0)))
+            assertThatThrownBy(() -> Collections.nCopies(200, frames.getFirst())
+                            .forEach(frame -> writer.writeFrames(0, frame, 1, 0)))
                     .hasMessageContaining("does not fit in its memory");
         }
         assertThat(scopes.getReservedMemoryBytes()).isEqualTo(20 << 20);
@@ -84,11 +88,11 @@ class PartialDirectoriesTest {
 
     private static QueryScopes openScopes(List<Path> disks, long incarnation, NodeRole role, long reservedBytes) {
         return new QueryScopes(
-                NodeConfiguration.createLocal(
-                        "node-0", role, disks.getFirst(), "", new Settings(Map.of())),
+                NodeConfiguration.createLocal("node-0", role, disks.getFirst(), "", new Settings(Map.of())),
                 new NodeInfo("node-0", role, incarnation, "127.0.0.1", 0, "", 2, 0, ""),
                 null,
                 null,
-                new LocalFileStore(Lists.transform(disks, disk -> new DataDirectory(disk).prepareDirectories()), reservedBytes));
+                new LocalFileStore(
+                        Lists.transform(disks, disk -> new DataDirectory(disk).prepareDirectories()), reservedBytes));
     }
 }

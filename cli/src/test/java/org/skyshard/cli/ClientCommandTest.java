@@ -1,0 +1,162 @@
+package org.skyshard.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client commands against a scripted server. */
+class ClientCommandTest {
+    private static final String JOB_ID = "1234";
+
+    @TempDir
+    Path directory;
+
+    private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+    private String url;
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200,", "301,", "302,", "303,", "307,", "308,", "303, /login?next="})
+    void failsIfAProxyAnswersInsteadOfTheServer(int status, String locationPrefix) throws IOException {
+        startServer(exchange -> {
+            exchange.getResponseHeaders()
+                    .add("Location", url + (locationPrefix == null ? "" : locationPrefix) + exchange.getRequestURI());
+            sendResponse(exchange, status, "<html>Moved</html>");
+        });
+        Path output = directory.resolve("result.csv");
+        assertThat(List.of(
+                        runCommand("query", "--output", output.toString(), "SELECT 1"),
+                        runCommand("query", "--detach", "SELECT 1"),
+                        runCommand("job", "delete", JOB_ID),
+                        runCommand("job", "cancel", JOB_ID),
+                        runCommand("release", "publish", "dr2")))
+                .containsOnly(1);
+        assertThat(output).doesNotExist();
+    }
+
+    @Test
+    void refusesAnArgumentThatCouldNotBeDecoded() throws IOException {
+        startServer(ClientCommandTest::sendResult);
+        assertThat(runCommand("query", "SELECT '\uFFFD'")).isEqualTo(2);
+        assertThat(requestBodies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"C", "xx_XX.UTF-8"})
+    void passesUtf8ArgumentsWithoutAUtf8Locale(String locale) throws Exception {
+        startServer(ClientCommandTest::sendResult);
+        ProcessBuilder builder = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        "\"$0\" query --url $1 $'SELECT \\316\\261'",
+                        createLauncher().toString(),
+                        url)
+                .redirectErrorStream(true);
+        builder.environment().put("LC_ALL", locale);
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(requestBodies).as(output).singleElement().asString().contains("SELECT α");
+    }
+
+    @Test
+    void fillsAnExistingOutputDirectory() throws IOException {
+        startServer(exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            if (path.endsWith("/parts")) {
+                sendResponse(exchange, 200, """
+                        {"release": "dr1", "row_count": 1, "parts": [{"name": "part.csv", "url": "", "row_count": 1}]}""");
+            } else if (path.endsWith(JOB_ID)) {
+                sendResponse(exchange, 200, """
+                        <uws:job xmlns:uws="http://www.ivoa.net/xml/UWS/v1.0"><uws:jobId>1234</uws:jobId><uws:phase>COMPLETED</uws:phase></uws:job>""");
+            } else {
+                sendResult(exchange);
+            }
+        });
+        Path output = Files.createDirectory(directory.resolve("output"));
+        Object fileKey = Files.readAttributes(output, BasicFileAttributes.class).fileKey();
+        assertThat(runCommand("job", "result", JOB_ID, "-d", output.toString())).isZero();
+        assertThat(output.toFile().list()).containsExactly("part.csv");
+        assertThat(Files.readAttributes(output, BasicFileAttributes.class).fileKey())
+                .isEqualTo(fileKey);
+    }
+
+    /** Returns the launcher of a distribution whose only jar refers to the test's class path. */
+    private Path createLauncher() throws IOException {
+        Path scripts = Files.createDirectory(directory.resolve("bin"));
+        for (String name : List.of("skyshard", "common.sh")) {
+            Files.copy(Path.of("../bin", name), scripts.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Splitter.on(File.pathSeparator)
+                                .omitEmptyStrings()
+                                .splitToStream(System.getProperty("java.class.path"))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(joining(" ")));
+        Path libraries = Files.createDirectory(directory.resolve("lib"));
+        new JarOutputStream(Files.newOutputStream(libraries.resolve("classes.jar")), manifest).close();
+        return scripts.resolve("skyshard");
+    }
+
+    private int runCommand(String... arguments) {
+        return Main.runCommand(
+                Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
+    }
+
+    private void startServer(HttpHandler handler) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            requestBodies.add(
+                    URLDecoder.decode(new String(exchange.getRequestBody().readAllBytes(), UTF_8), UTF_8));
+            handler.handle(exchange);
+        });
+        server.start();
+        url = "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void sendResult(HttpExchange exchange) throws IOException {
+        exchange.getResponseHeaders().add("Skyshard-Row-Count", "1");
+        sendResponse(exchange, 200, "n\n1\n");
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, body.length());
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}
