@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ public final class SchemaResolver {
     private final List<String> names;
     private final Set<Integer> untypedColumns;
     private final Set<Integer> overriddenColumns = new HashSet<>();
+    private final Set<Integer> declaredUnitColumns = new HashSet<>();
+
+    /** By column index, the first unit that a file declares. */
+    private final Map<Integer, String> fileUnits = new HashMap<>();
 
     /** {@code layouts} has one element for each of the table's files. */
     private SchemaResolver(LoadManifest.Table table, List<FileLayout> layouts) {
@@ -41,11 +46,13 @@ public final class SchemaResolver {
         names = new ArrayList<>(ColumnNames.getNames(columns));
         untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
         table.columns().forEach(this::applyOverride);
+        checkUnits(table.files().getFirst(), layouts.getFirst());
         // A million files may share one layout object.
         Set<FileLayout> mergedLayouts = Sets.newIdentityHashSet();
         for (int file = 1; file < layouts.size(); file++) {
             if (mergedLayouts.add(layouts.get(file))) {
                 mergeFile(table.files().get(file), layouts.get(file));
+                checkUnits(table.files().get(file), layouts.get(file));
             }
         }
         layouts.forEach(this::checkTypeErrors);
@@ -117,6 +124,9 @@ public final class SchemaResolver {
         if (override.type() != null && !overriddenColumns.add(index)) {
             throw override.name().createError("the type of column '" + column.name() + "' is given twice");
         }
+        if (override.unit() != null) {
+            declaredUnitColumns.add(index);
+        }
         columns.set(
                 index,
                 new ColumnSchema(
@@ -156,6 +166,32 @@ public final class SchemaResolver {
                 setType(column, merged);
             }
         }
+    }
+
+    /** Values are never converted between units. A unit in the manifest replaces those of the files. */
+    private void checkUnits(TableFile file, FileLayout layout) {
+        List<Integer> coordinates = List.of(findColumn(table.raColumn()), findColumn(table.decColumn()));
+        for (ColumnSchema column : layout.columns()) {
+            String unit = column.unit();
+            int index = Units.isSpecified(unit) ? ColumnNames.find(names, column.name()) : -1;
+            if (index < 0 || declaredUnitColumns.contains(index)) {
+                continue;
+            }
+            if (coordinates.contains(index) && !Units.isDegrees(unit)) {
+                throw file.createError(describeCoordinateUnit(column)
+                        + "; convert it or, if the values are degrees, declare its unit as deg in the manifest");
+            }
+            String previous = fileUnits.computeIfAbsent(index, _ -> unit);
+            if (!Units.isSameUnit(previous, unit)) {
+                throw file.createError(
+                        "the column " + column.name() + " has the unit " + unit + ", but " + previous
+                                + " in the files before it; convert it or, if they are the same, declare its unit in the manifest");
+            }
+        }
+    }
+
+    private static String describeCoordinateUnit(ColumnSchema column) {
+        return "the coordinate '" + column.name() + "' has the unit " + column.unit() + ", but must be in degrees";
     }
 
     /** Gives this table's ID and its children's parent IDs comparable types: all integers, or all VARCHAR. */
@@ -208,9 +244,8 @@ public final class SchemaResolver {
             }
             setType(column, DataType.DOUBLE);
         }
-        if (schema.unit().matches("(?i)rad(ians?)?|h|hourangle|hours?|arcmin|arcsec|mas")) {
-            throw name.createError("the coordinate '" + schema.name() + "' has the unit " + schema.unit()
-                    + ", but must be in degrees");
+        if (Units.isSpecified(schema.unit()) && !Units.isDegrees(schema.unit())) {
+            throw name.createError(describeCoordinateUnit(schema));
         }
         return column;
     }

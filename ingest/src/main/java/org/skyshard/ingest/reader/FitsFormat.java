@@ -67,7 +67,7 @@ final class FitsFormat implements TableFormat {
         RowCollector collector =
                 new RowCollector(file, split, storedColumns, masks.createMaskingConsumer(columns, consumer));
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
-        try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), split.endByte()));
+        try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), Long.MAX_VALUE));
                 FitsHeap heap = table.openHeap(file)) {
             long flushedBytes = 0;
             for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
@@ -82,6 +82,7 @@ final class FitsFormat implements TableFormat {
                     flushedBytes = byteCount;
                 }
             }
+            file.verifyChecksum(rows);
         }
         collector.flush();
     }

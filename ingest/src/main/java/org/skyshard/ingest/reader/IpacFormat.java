@@ -2,7 +2,6 @@ package org.skyshard.ingest.reader;
 
 import com.google.common.base.Strings;
 import java.io.IOException;
-import java.io.LineNumberReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +33,7 @@ final class IpacFormat implements TableFormat {
 
     /** Returns false for delimited text, in which every row may start with a bar. */
     static boolean isIpac(TableFile file) throws IOException {
-        try (LineNumberReader text = new LineNumberReader(file.openText())) {
+        try (FixedWidthLines text = new FixedWidthLines(file)) {
             IpacRows rows = new IpacRows(file, text);
             return rows.getHeaderLineCount() > 0
                     && rows.getHeaderLineCount() <= IpacRows.MAXIMUM_HEADER_LINE_COUNT
@@ -47,7 +46,7 @@ final class IpacFormat implements TableFormat {
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
-        try (LineNumberReader text = new LineNumberReader(file.openText())) {
+        try (FixedWidthLines text = new FixedWidthLines(file)) {
             IpacRows rows = new IpacRows(file, text);
             List<String> names = rows.getNames();
             List<TypeInference> inferences =
@@ -79,7 +78,7 @@ final class IpacFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        try (LineNumberReader text = new LineNumberReader(file.openText())) {
+        try (FixedWidthLines text = new FixedWidthLines(file)) {
             IpacRows rows = new IpacRows(file, text);
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);

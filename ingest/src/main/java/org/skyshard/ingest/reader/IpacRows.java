@@ -3,7 +3,6 @@ package org.skyshard.ingest.reader;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
-import java.io.LineNumberReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,13 +15,13 @@ final class IpacRows {
     private static final Splitter HEADER_SPLITTER = Splitter.on('|').trimResults();
 
     private final TableFile file;
-    private final LineNumberReader text;
+    private final FixedWidthLines text;
     private final List<List<String>> headerRows = new ArrayList<>();
     private final int[] barOffsets;
     private @Nullable String line;
 
     /** Reads the header, and at most one excess line that starts with a bar. */
-    IpacRows(TableFile file, LineNumberReader text) throws IOException {
+    IpacRows(TableFile file, FixedWidthLines text) throws IOException {
         this.file = file;
         this.text = text;
         line = readLine(text);
@@ -68,6 +67,7 @@ final class IpacRows {
             return null;
         }
         int[] characters = line.codePoints().toArray();
+        text.checkComplete(characters.length, barOffsets[barOffsets.length - 1]);
         int columnCount = headerRows.getFirst().size();
         List<String> fields = new ArrayList<>(columnCount);
         for (int column = 0; column < columnCount; column++) {
@@ -102,7 +102,7 @@ final class IpacRows {
                 : "";
     }
 
-    private static @Nullable String readLine(LineNumberReader text) throws IOException {
+    private static @Nullable String readLine(FixedWidthLines text) throws IOException {
         String line;
         do {
             line = text.readLine();

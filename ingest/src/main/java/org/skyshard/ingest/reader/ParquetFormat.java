@@ -37,7 +37,6 @@ public final class ParquetFormat implements TableFormat {
     private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
-    private static final String ASTROPY_METADATA_KEY = "table_meta_yaml";
 
     private static final int DECODER_KIBIBYTES =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
@@ -67,7 +66,8 @@ public final class ParquetFormat implements TableFormat {
                     .map(column -> names.indexOf(column.getName()))
                     .collect(Collectors.toSet());
             return new FileLayout(
-                    columns,
+                    ParquetAnnotations.annotateColumns(
+                            file, columns, reader.getFileMetaData().keyValueMetadata()),
                     untypedColumns,
                     createSplits(reader.getFileMetaData().rowGroups()));
         }
@@ -131,7 +131,7 @@ public final class ParquetFormat implements TableFormat {
                 columns.stream()
                         .map(column -> new ColumnSchema(column.getName(), column.getType()))
                         .toList(),
-                reader.getFileMetaData().keyValueMetadata().containsKey(ASTROPY_METADATA_KEY));
+                reader.getFileMetaData().keyValueMetadata().containsKey(ParquetAnnotations.ASTROPY_METADATA_KEY));
     }
 
     private static ParquetFileReader open(TableFile file) throws IOException {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -105,7 +106,8 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat.Ascii
             public void endRows() {}
         };
         try (InputStream stream = file.openStream()) {
-            streamTable(file, stream, sink);
+            streamTable(file, CloseShieldInputStream.wrap(stream), sink);
+            file.verifyChecksum(stream);
         }
         if (sink.expectedRowCount > sink.rowCount) {
             throw file.createError("the table declares " + sink.expectedRowCount + " rows, but holds " + sink.rowCount);
@@ -121,7 +123,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsFormat.Ascii
             case "Long" -> DataType.BIGINT;
             case "Float" -> DataType.REAL;
             case "Double" -> DataType.DOUBLE;
-            case "String" -> "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
+            case "String", "Character" -> "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
             default -> DataType.VARCHAR;
         };
         String name = getText(column.getName());

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.zip.ZipException;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -165,6 +166,7 @@ public final class TableFiles {
                 case AccessDeniedException _ -> "permission denied";
                 case CharacterCodingException _ -> "the text is not valid UTF-8; save the file as UTF-8";
                 case CsvParseException e when e.getCause() == null -> "invalid CSV: " + e.getMessage();
+                case ZipException e -> "the gzip data is damaged: " + e.getMessage();
                 case EOFException _ -> "the file is truncated";
                 case SAXParseException e -> "invalid XML at line " + e.getLineNumber() + ": " + e.getMessage();
                 default -> cause.getMessage() == null ? problem : "cannot be read: " + cause.getMessage();

@@ -13,7 +13,7 @@ import org.skyshard.ingest.reader.column.TextValues;
 
 /**
  * Corrects the cells that STIL decodes for one FIELD. STIL turns malformed text and astropy's {@code +InF} into NULL or
- * zero, reads astropy's {@code 011} as one bit, and ignores the null value in arrays.
+ * zero, reads astropy's {@code 011} as one bit, reads one character of a longer text if the FIELD declares one, and applies the null value only to integer scalars.
  *
  * @param datatype as the file declares it
  * @param nullText the attribute {@code null} of VALUES, or empty
@@ -31,9 +31,16 @@ record VoTableField(String datatype, String nullText, boolean isArray) {
         if (isArray && cell != null) {
             return ArrayText.formatArray(Array.getLength(cell), index -> replaceNull(Array.get(cell, index)));
         }
-        boolean isNull = cell == null || cell instanceof Number number && Double.isNaN(number.doubleValue());
-        if (isNull && text != null && !text.equals("?") && !isNullValue(text)) {
+        if (cell instanceof Character && text != null) {
             return text;
+        }
+        boolean isDecoded = cell instanceof Number number ? Double.isFinite(number.doubleValue()) : cell != null;
+        if (!isDecoded && text != null) {
+            String word = text.strip();
+            return word.equals("?") || isNullValue(word) ? null : word;
+        }
+        if (cell instanceof Number && !nullText.isEmpty() && isNullValue(cell.toString())) {
+            return null;
         }
         return datatype.equals("bit") && cell instanceof Short bits ? Boolean.valueOf(bits != 0) : cell;
     }
@@ -65,9 +72,9 @@ record VoTableField(String datatype, String nullText, boolean isArray) {
         if (!TextValues.isNumber(word)) {
             return null;
         }
-        return datatype.startsWith("float")
-                ? (Object) (float) TextValues.parseNumber(word, DataType.REAL)
-                : (Object) TextValues.parseNumber(word, DataType.DOUBLE);
+        boolean isFloat = datatype.startsWith("float");
+        double value = TextValues.parseNumber(word, isFloat ? DataType.REAL : DataType.DOUBLE);
+        return Double.isInfinite(value) ? null : isFloat ? (Object) (float) value : (Object) value;
     }
 
     private static @Nullable Long parseInteger(String word) {
@@ -81,7 +88,10 @@ record VoTableField(String datatype, String nullText, boolean isArray) {
     }
 
     private boolean isNullValue(String word) {
-        Long nullInteger = parseInteger(nullText);
-        return nullInteger == null ? word.equals(nullText) : nullInteger.equals(parseInteger(word));
+        boolean isFloatingPoint = datatype.startsWith("float") || datatype.startsWith("double");
+        Object nullValue = isFloatingPoint ? parseFloatingPoint(nullText) : parseInteger(nullText);
+        return nullValue == null
+                ? word.equals(nullText)
+                : nullValue.equals(isFloatingPoint ? parseFloatingPoint(word) : parseInteger(word));
     }
 }

@@ -39,9 +39,8 @@ final class VoTableFormat extends StilFormat {
 
     /** Returns whether the filter received a table. */
     private static boolean parseDocument(InputStream stream, FirstTableFilter filter) throws IOException {
-        TableContentHandler contentHandler = new TableContentHandler(false);
+        TableContentHandler contentHandler = new TableContentHandler(true);
         contentHandler.setReadHrefTables(false);
-        contentHandler.setTableHandler(filter);
         filter.setContentHandler(contentHandler);
         try {
             SAXParserFactory factory = SAXParserFactory.newDefaultNSInstance();
@@ -50,8 +49,10 @@ final class VoTableFormat extends StilFormat {
             filter.parse(new InputSource(stream));
         } catch (ParserConfigurationException | SAXException e) {
             throw new IOException(e);
+        } finally {
+            filter.stopStreamReader();
         }
-        return filter.tableCount > 0;
+        return filter.hasTable;
     }
 
     /** Sees the XML before STIL and the rows after it, so that {@link VoTableField} can correct each cell. */
@@ -61,11 +62,23 @@ final class VoTableFormat extends StilFormat {
         private final StringBuilder cell = new StringBuilder();
         private final List<String> cells = new ArrayList<>();
         private final boolean addsEmptyData;
-        private final Map<String, String> datatypesByName = new HashMap<>();
-        private final Map<String, String> nullTextsByName = new HashMap<>();
+        private final List<Attributes> fieldAttributes = new ArrayList<>();
+        private final Map<Integer, String> nullTextsByColumn = new HashMap<>();
+        private final Map<String, String> nullTextsById = new HashMap<>();
         private final List<VoTableField> fields = new ArrayList<>();
-        /** The name of the FIELD that is being parsed. */
-        private @Nullable String fieldName;
+        private @Nullable String firstTableId;
+        private @Nullable VoTableRowCounter rowCounter;
+
+        /** The namespace of the STREAM that is being parsed. */
+        private @Nullable String streamUri;
+
+        /** Whether a FIELD of the first table is being parsed. */
+        private boolean isInField;
+
+        /** Whether the TABLE that is being parsed is the one to read. */
+        private boolean isSelected;
+
+        private boolean hasTable;
 
         private boolean isInCell;
         private boolean isTextTable;
@@ -88,17 +101,56 @@ final class VoTableFormat extends StilFormat {
             if (localName.equals("STREAM") && attributes.getValue("href") != null) {
                 throw file.createError("a STREAM with an href is not read; put the data in the VOTable");
             }
-            if (localName.equals("FIELD")) {
-                fieldName = Objects.toString(attributes.getValue("name"), attributes.getValue("ID"));
-                datatypesByName.put(fieldName, Objects.toString(attributes.getValue("datatype"), "char"));
-            } else if (localName.equals("VALUES") && fieldName != null) {
-                nullTextsByName.put(fieldName, Objects.toString(attributes.getValue("null"), ""));
+            switch (localName) {
+                case "INFO" -> checkStatus(attributes);
+                case "TABLE" -> selectTable(attributes);
+                case "FIELD" -> {
+                    isInField = tableCount == 1;
+                    if (isInField) {
+                        fieldAttributes.add(new AttributesImpl(attributes));
+                    }
+                }
+                case "VALUES" -> addNullText(attributes);
+                case "BINARY", "BINARY2" ->
+                    rowCounter =
+                            isSelected ? new VoTableRowCounter(fieldAttributes, localName.equals("BINARY2")) : null;
+                case "STREAM" -> streamUri = uri;
+                default -> {}
             }
-            isTextTable |= localName.equals("TABLEDATA");
-            isInCell = localName.equals("TD");
+            isTextTable |= isSelected && localName.equals("TABLEDATA");
+            isInCell = isSelected && localName.equals("TD");
             cell.setLength(0);
             super.startElement(
                     uri, localName, name, localName.equals("FIELD") ? replaceBitType(attributes) : attributes);
+        }
+
+        /** A service whose query fails during the transfer closes the table, and then reports the failure (DALI 1.1, 4.4). */
+        private void checkStatus(Attributes info) {
+            if ("QUERY_STATUS".equals(info.getValue("name")) && "ERROR".equals(info.getValue("value"))) {
+                throw file.createError(
+                        "the VOTable has QUERY_STATUS=ERROR: the query that wrote it failed, so rows are missing");
+            }
+        }
+
+        /** A first table without DATA may only declare the fields of a later one, which then refers to it. */
+        private void selectTable(Attributes table) {
+            if (++tableCount == 1) {
+                firstTableId = table.getValue("ID");
+            }
+            isSelected = !hasTable
+                    && (tableCount == 1 || firstTableId != null && firstTableId.equals(table.getValue("ref")));
+            ((TableContentHandler) getContentHandler()).setTableHandler(isSelected ? this : null);
+        }
+
+        private void addNullText(Attributes values) {
+            String nullText =
+                    Objects.toString(values.getValue("null"), nullTextsById.getOrDefault(values.getValue("ref"), ""));
+            if (values.getValue("ID") != null) {
+                nullTextsById.put(values.getValue("ID"), nullText);
+            }
+            if (isInField && !nullText.isEmpty()) {
+                nullTextsByColumn.put(fieldAttributes.size() - 1, nullText.strip());
+            }
         }
 
         /** Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. */
@@ -116,6 +168,8 @@ final class VoTableFormat extends StilFormat {
         public void characters(char[] text, int start, int length) throws SAXException {
             if (isInCell) {
                 cell.append(text, start, length);
+            } else if (rowCounter != null && streamUri != null) {
+                rowCounter.addText(text, start, length);
             }
             super.characters(text, start, length);
         }
@@ -123,11 +177,13 @@ final class VoTableFormat extends StilFormat {
         @Override
         public void endElement(String uri, String localName, String name) throws SAXException {
             if (isInCell) {
-                cells.add(cell.toString().strip());
+                cells.add(cell.toString());
                 isInCell = false;
             }
             if (localName.equals("FIELD")) {
-                fieldName = null;
+                isInField = false;
+            } else if (localName.equals("STREAM")) {
+                streamUri = null;
             } else if (localName.equals("TABLE") && addsEmptyData) {
                 super.startElement(uri, "DATA", "DATA", new AttributesImpl());
                 super.startElement(uri, "TABLEDATA", "TABLEDATA", new AttributesImpl());
@@ -137,25 +193,40 @@ final class VoTableFormat extends StilFormat {
             super.endElement(uri, localName, name);
             if (localName.equals("TR")) {
                 cells.clear();
+            } else if (localName.startsWith("BINARY") && rowCounter != null) {
+                if (rowCounter.countRows() != rowCount) {
+                    throw file.createError("the " + localName + " stream is truncated or does not match its FIELDs: it"
+                            + " does not end after row " + rowCount + ", the last complete one");
+                }
+                rowCounter = null;
+            }
+        }
+
+        /** STIL decodes a STREAM in a thread, which waits for the end tag even if the parser has failed. */
+        void stopStreamReader() {
+            if (streamUri != null) {
+                try {
+                    super.endElement(streamUri, "STREAM", "STREAM");
+                } catch (SAXException | RuntimeException _) {
+                    // The caller reports the parser's failure.
+                }
             }
         }
 
         @Override
         public void startTable(StarTable table) throws SAXException {
             try {
-                if (++tableCount == 1) {
-                    for (ColumnInfo column : Tables.getColumnInfos(table)) {
-                        String datatype = datatypesByName.getOrDefault(column.getName(), "char");
-                        if (datatype.equals("bit") && column.getContentClass() == Short.class) {
-                            column.setContentClass(Boolean.class);
-                        }
-                        String nullText = Objects.toString(
-                                column.getAuxDatumValue(Tables.NULL_VALUE_INFO, Object.class),
-                                nullTextsByName.getOrDefault(column.getName(), ""));
-                        fields.add(new VoTableField(datatype, nullText, column.isArray()));
+                hasTable = true;
+                for (ColumnInfo column : Tables.getColumnInfos(table)) {
+                    int index = fields.size();
+                    String datatype =
+                            Objects.toString(fieldAttributes.get(index).getValue("datatype"), "char");
+                    if (datatype.equals("bit") && column.getContentClass() == Short.class) {
+                        column.setContentClass(Boolean.class);
                     }
-                    sink.acceptMetadata(table);
+                    fields.add(new VoTableField(datatype, nullTextsByColumn.getOrDefault(index, ""), column.isArray()));
                 }
+                sink.acceptMetadata(table);
             } catch (IOException e) {
                 throw new SAXException(e);
             }
@@ -174,11 +245,9 @@ final class VoTableFormat extends StilFormat {
         @Override
         public void rowData(Object[] row) throws SAXException {
             try {
-                if (tableCount == 1) {
-                    rowCount++;
-                    correctCells(row);
-                    sink.acceptRow(row);
-                }
+                rowCount++;
+                correctCells(row);
+                sink.acceptRow(row);
             } catch (IOException e) {
                 throw new SAXException(e);
             }

@@ -127,6 +127,41 @@ class ManifestTest {
                         "collection/main/dataset/Norder=1/Dir=0/Npix=9.parquet");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rad", "15deg", "hourangle", "mrad", "deg/s", "h:m:s"})
+    void rejectsAPositionInAnotherUnitInAnyFile(String unit) throws IOException {
+        String manifest = VALID.replace("[star.csv]", "[star.csv, star.tbl]");
+        writeFile("star.tbl", formatIpacStar("ra", unit));
+        assertThatThrownBy(() -> resolveSchemas(manifest))
+                .hasMessageStartingWith(
+                        "star.tbl: the coordinate 'ra' has the unit " + unit + ", but must be in degrees");
+        assertThat(resolveSchemas(manifest.replace("dec}", "dec, columns: [{name: ra, unit: deg}]}")))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deg", "Degrees", "Angle[deg]", "decimal degrees", "deg (J2000)", "---", ""})
+    void acceptsSpellingsOfDegrees(String unit) throws IOException {
+        writeFile("star.csv", formatIpacStar("ra", unit));
+        assertThat(resolveSchemas(VALID)).hasSize(2);
+    }
+
+    @Test
+    void rejectsAColumnWhoseUnitDiffersBetweenFiles() throws IOException {
+        String manifest = "release: dr1\ntables: [{name: t, kind: replicated, files: [a.tbl, b.tbl]}]";
+        writeFile("a.tbl", formatIpacStar("pm", "mas / yr"));
+        writeFile("b.tbl", formatIpacStar("pm", "mas.yr**-1"));
+        assertThat(resolveSchemas(manifest)).hasSize(1);
+        writeFile("b.tbl", formatIpacStar("pm", "arcsec/yr"));
+        assertThatThrownBy(() -> resolveSchemas(manifest))
+                .hasMessageStartingWith("b.tbl: the column pm has the unit arcsec/yr, but mas / yr");
+    }
+
+    private static String formatIpacStar(String column, String unit) {
+        return "|  id|   dec|%16s|\n|long|double|%16s|\n|    |   deg|%16s|\n    2    1.5 %16s\n"
+                .formatted(column, "double", unit, "2.5");
+    }
+
     private List<TableSchema> resolveSchemas(String yaml) throws IOException {
         LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml));
         return SchemaResolver.resolveSchemas(

@@ -105,6 +105,18 @@ class FitsFormatTest {
                 .hasMessageContaining("funpack");
     }
 
+    @Test
+    void verifiesTheGzipChecksum() throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(createFile("TFORM1='B'", 1, new byte[1], new byte[1 << 20]));
+        }
+        byte[] bytes = compressed.toByteArray();
+        assertThat(readTable(bytes).batches()).hasSize(1);
+        bytes[bytes.length - 8] ^= 1;
+        assertThatThrownBy(() -> readTable(bytes)).hasMessageStartingWith("t: the gzip data is damaged");
+    }
+
     private TableFiles.Table readTable(byte[] bytes) throws IOException {
         return TableFiles.readTable(Files.write(directory.resolve("t"), bytes), "t", Long.MAX_VALUE);
     }

@@ -187,6 +187,28 @@ class TableFilesTest {
     }
 
     @Test
+    void rejectsAnIpacTableThatEndsInsideARow() throws IOException {
+        String text = "|  id|      dec|\n    1 30.123456";
+        assertThat(getRows(readTable(text))).containsExactly(List.of(1L, 30.123456));
+        assertThat(getRows(readTable(text.replace("3456", "\n")))).containsExactly(List.of(1L, 30.12));
+        assertThatThrownBy(() -> readTable(text.replace("3456", "")))
+                .hasMessageStartingWith("t: the file is truncated: line 2 has 11 of 15 characters");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "table_meta_yaml: 'datatype: [{name: ra, unit: rad, datatype: float64}]'",
+                "'IVOA.VOTable-Parquet.content': '<VOTABLE><RESOURCE><TABLE><FIELD name=\"ra\" datatype=\"double\""
+                        + " unit=\"rad\"/></TABLE></RESOURCE></VOTABLE>', table_meta_yaml: '['"
+            })
+    void readsTheUnitsOfParquetColumns(String metadata) throws SQLException {
+        Path path = writeParquet("SELECT 1.5::DOUBLE ra", "KV_METADATA {" + metadata + "}");
+        assertThat(TableFiles.inspect(new TableFile(path, "t")).columns())
+                .containsExactly(new ColumnSchema("ra", DataType.DOUBLE, "rad", "", ""));
+    }
+
+    @Test
     void readsMachineReadableTables() throws IOException {
         String text = """
                 Title: Targets

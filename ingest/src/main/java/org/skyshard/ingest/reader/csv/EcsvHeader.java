@@ -40,6 +40,18 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
         throw file.createError("the file has no header with column names");
     }
 
+    /** Returns the columns that astropy's YAML declares, which it also stores in Parquet files. */
+    public static List<ColumnSchema> parseColumns(TableFile file, String yaml) {
+        return describeColumns(file, parseYaml(file, yaml));
+    }
+
+    private static List<ColumnSchema> describeColumns(TableFile file, @Nullable Node root) {
+        if (!(findValue(root, "datatype") instanceof SequenceNode columns)) {
+            throw file.createError("invalid ECSV header: it has no datatype list");
+        }
+        return columns.getValue().stream().map(EcsvHeader::describeColumn).toList();
+    }
+
     /** Builds only the node graph and constructs no object, so the tags of astropy and Python are harmless. */
     private static @Nullable Node parseYaml(TableFile file, String yaml) {
         LoaderOptions options = new LoaderOptions();
@@ -54,15 +66,10 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
     }
 
     private static EcsvHeader createHeader(TableFile file, @Nullable Node root, String names, long lineNumber) {
-        if (!(findValue(root, "datatype") instanceof SequenceNode columns)) {
-            throw file.createError("invalid ECSV header: it has no datatype list");
-        }
         Delimiter delimiter = getText(root, "delimiter").equals(",") ? Delimiter.COMMA : Delimiter.SPACES;
         return new EcsvHeader(
                 new AstropyMasks(
-                        columns.getValue().stream()
-                                .map(EcsvHeader::describeColumn)
-                                .toList(),
+                        describeColumns(file, root),
                         findValue(findValue(root, "meta"), "__serialized_columns__") != null),
                 new CsvHeader(
                         delimiter,

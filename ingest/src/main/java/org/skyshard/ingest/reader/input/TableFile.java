@@ -66,6 +66,13 @@ public record TableFile(Path path, String name, @Nullable ByteString contents) {
         return ByteStreams.limit(stream, endByte - startByte);
     }
 
+    /** Reads the rest of a stream of {@link #openStream} if the file is gzipped, because the checksum is at the end. */
+    public void verifyChecksum(InputStream stream) throws IOException {
+        if (isCompressed()) {
+            ByteStreams.exhaust(stream);
+        }
+    }
+
     /** Decodes UTF-8 text, or UTF-16 text after its byte order mark. Malformed bytes are an error. */
     public static Reader decodeText(InputStream bytes) throws IOException {
         BOMInputStream stream = BOMInputStream.builder()

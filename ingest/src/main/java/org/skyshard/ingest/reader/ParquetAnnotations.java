@@ -1,0 +1,54 @@
+package org.skyshard.ingest.reader;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.csv.EcsvHeader;
+import org.skyshard.ingest.reader.input.TableFile;
+
+/** The units, UCDs and descriptions that astropy and the VOParquet convention store in a Parquet file's key-value metadata. */
+final class ParquetAnnotations {
+    static final String ASTROPY_METADATA_KEY = "table_meta_yaml";
+    private static final String VOTABLE_METADATA_KEY = "IVOA.VOTable-Parquet.content";
+
+    private ParquetAnnotations() {}
+
+    static List<ColumnSchema> annotateColumns(
+            TableFile file, List<ColumnSchema> columns, Map<String, String> metadata) {
+        Map<String, ColumnSchema> annotations = new HashMap<>();
+        addAnnotations(annotations, metadata.get(ASTROPY_METADATA_KEY), yaml -> EcsvHeader.parseColumns(file, yaml));
+        addAnnotations(annotations, metadata.get(VOTABLE_METADATA_KEY), xml -> {
+            TableFile document = TableFile.wrapBytes(xml.getBytes(StandardCharsets.UTF_8), file.name());
+            return TableFiles.inspect(document).columns();
+        });
+        return columns.stream()
+                .map(column -> {
+                    ColumnSchema source = annotations.getOrDefault(column.name(), column);
+                    return new ColumnSchema(
+                            column.name(), column.type(), source.unit(), source.ucd(), source.description());
+                })
+                .toList();
+    }
+
+    /** Invalid metadata is ignored, as by every reader of plain Parquet. */
+    private static void addAnnotations(
+            Map<String, ColumnSchema> annotations,
+            @Nullable String text,
+            Function<String, List<ColumnSchema>> parseColumns) {
+        try {
+            if (text != null) {
+                parseColumns.apply(text).forEach(column -> annotations.put(column.name(), column));
+            }
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.INVALID_INPUT) {
+                throw e;
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.skyshard.ingest.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.ingest.reader.input.TableFile;
+
+class VoTableFormatTest {
+    private static final String ID_FIELD = "<FIELD name='id' datatype='int'/>";
+    private static final String ONE_ROW = "<DATA><TABLEDATA><TR><TD>7</TD></TR></TABLEDATA></DATA>";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BINARY", "BINARY2"})
+    void rejectsAStreamThatEndsInsideARow(String encoding) {
+        String fields = ID_FIELD + "<FIELD name='s' datatype='unicodeChar' arraysize='9*'/>"
+                + "<FIELD name='b' datatype='bit' arraysize='9'/><FIELD name='v' datatype='short' arraysize='1x2'/>"
+                + "<FIELD name='c' datatype='char'/>";
+        String row =
+                (encoding.equals("BINARY2") ? "00" : "") + "00000007" + "000000010061" + "0000" + "00010002" + "67";
+        byte[] stream = HexFormat.of().parseHex(row.repeat(2000));
+        assertThat(readRows(formatBinaryTable(fields, encoding, stream)))
+                .hasSize(2000)
+                .allSatisfy(values -> assertThat(values).startsWith(7, "a").endsWith("[1, 2]", "g"));
+        for (int missingBytes = 1; missingBytes < row.length() / 2; missingBytes++) {
+            String table = formatBinaryTable(fields, encoding, Arrays.copyOf(stream, stream.length - missingBytes));
+            assertThatThrownBy(() -> readRows(table)).hasMessageContainingAll("stream is truncated", "row 1999");
+        }
+    }
+
+    @Test
+    void leavesNoThreadIfTheDocumentEndsInsideAStream() {
+        String table = formatBinaryTable(ID_FIELD, "BINARY", new byte[400]);
+        assertThatThrownBy(() -> readRows(table.substring(0, table.indexOf("</STREAM>"))))
+                .hasMessageContaining("invalid XML");
+        assertThat(Thread.getAllStackTraces().keySet())
+                .noneMatch(thread -> thread.getName().equals("Stream reader"));
+    }
+
+    @Test
+    void rejectsTheResultOfAFailedQuery() {
+        String table = "<TABLE>" + ID_FIELD + ONE_ROW + "</TABLE><INFO name='QUERY_STATUS' value='%s'/>";
+        assertThat(readRows(table.formatted("OVERFLOW"))).hasSize(1);
+        assertThatThrownBy(() -> readRows(table.formatted("ERROR"))).hasMessageContaining("QUERY_STATUS=ERROR");
+    }
+
+    @Test
+    void readsALaterTableOnlyIfTheFirstDeclaresItsFields() {
+        String first = "<TABLE ID='a'>" + ID_FIELD + "</TABLE>";
+        assertThat(readRows(first + "<TABLE>" + ID_FIELD + ONE_ROW + "</TABLE>"))
+                .isEmpty();
+        assertThat(readRows(first + "<TABLE ref='a'>" + ONE_ROW + "</TABLE>")).containsExactly(List.of(7));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            datatype='char' arraysize='1'> | NGC 224 | NGC 224
+            datatype='char'> | NGC 224 | NGC 224
+            datatype='double'><VALUES null='-99'/> | -99.0 | null
+            datatype='double'><VALUES null='-99'/> | -99.5 | -99.5
+            datatype='float'><VALUES null='99.99'/> | 99.990 | null
+            datatype='float' arraysize='2'><VALUES null='-99'/> | 1.5 -99.0 | [1.5, null]
+            datatype='float' arraysize='2'> | 1.5 1e50 | [1.5, 1e50]
+            datatype='float'> | -Inf | -Infinity
+            datatype='int'><VALUES ref='v'/> | -1 | null
+            """)
+    void readsCell(String field, String text, String expected) {
+        assertThat(readRows(formatCell(field, text))).hasToString("[[" + expected + "]]");
+    }
+
+    @Test
+    void appliesTheNullValueToABinaryDouble() {
+        String field = "<FIELD name='x' datatype='double'><VALUES null='-99'/></FIELD>";
+        assertThat(readRows(formatBinaryTable(field, "BINARY", HexFormat.of().parseHex("c058c00000000000"))))
+                .hasToString("[[null]]");
+    }
+
+    @Test
+    void rejectsAFloatThatOverflows() {
+        assertThatThrownBy(() -> readRows(formatCell("datatype='float'>", "1e50")))
+                .hasMessage("t, row 1, column x: '1e50' is not a valid REAL");
+    }
+
+    private static String formatCell(String field, String text) {
+        return "<PARAM name='p' datatype='int' value='1'><VALUES ID='v' null='-1'/></PARAM><TABLE><FIELD name='x' "
+                + field + "</FIELD>" + ONE_ROW.replace("7", text) + "</TABLE>";
+    }
+
+    private static String formatBinaryTable(String fields, String encoding, byte[] stream) {
+        return "<TABLE>" + fields + "<DATA><" + encoding + "><STREAM encoding='base64'>\n"
+                + Base64.getMimeEncoder().encodeToString(stream) + "\n</STREAM></" + encoding + "></DATA></TABLE>";
+    }
+
+    private static List<List<Object>> readRows(String resource) {
+        String text = "<VOTABLE><RESOURCE>" + resource + (resource.contains("</TABLE>") ? "</RESOURCE></VOTABLE>" : "");
+        return getRows(
+                TableFiles.readTable(TableFile.wrapBytes(text.getBytes(StandardCharsets.UTF_8), "t"), Long.MAX_VALUE));
+    }
+}
