@@ -48,6 +48,12 @@ public final class MetadataCommand {
                         position,
                         state.getDamaged() ? " (has unreadable data)" : "");
             }
+            for (int index = 0; index < states.size(); index++) {
+                if (!states.get(index).getWaitReason().isEmpty()) {
+                    System.err.println("metadata-" + index + " is waiting: "
+                            + states.get(index).getWaitReason());
+                }
+            }
             if (!hasLeader(states)) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
@@ -59,15 +65,15 @@ public final class MetadataCommand {
     @Command(
             name = "force-start",
             description = {
-                "Let a majority of restarted members elect a leader without the unreachable ones.",
-                "Writes that only the unreachable members still have are lost."
+                "Let a majority of restarted members elect a leader without the unreachable, empty or damaged ones.",
+                "Writes that only those members had are lost."
             })
     void forceStart(@Mixin ClusterAddress address) throws IOException {
         try (MemberClient client = address.openMemberClient()) {
             client.forceStart();
             if (!Concurrency.waitUntil(() -> hasLeader(client.fetchStates(STATE_TIMEOUT)), Duration.ofSeconds(40))) {
                 throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "no leader was elected within 40 s; see the members' logs");
+                        ErrorCode.UNAVAILABLE, "no leader was elected within 40 s; see 'skyshard metadata status'");
             }
             System.out.println("The metadata store has a quorum.");
         }
@@ -85,6 +91,7 @@ public final class MetadataCommand {
             }
             LocalFileStore.syncPath(temporaryFile);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            LocalFileStore.syncPath(file.toAbsolutePath().resolveSibling("."));
             System.out.println("Wrote " + Files.size(file) + " bytes to " + file + ".");
         } finally {
             Files.deleteIfExists(temporaryFile);

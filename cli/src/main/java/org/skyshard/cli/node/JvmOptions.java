@@ -72,6 +72,8 @@ public final class JvmOptions {
         if (role == NodeRole.METADATA) {
             // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
             options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
+            // ZooKeeper catches the error in many threads, and would go on with a tree that lacks a transaction.
+            options.add("-XX:+ExitOnOutOfMemoryError");
         } else {
             // Only IdleHeapReleaser shrinks the heap. Otherwise each marking cycle would, and queries would fault it in
             // again.

@@ -1,6 +1,8 @@
 package org.skyshard.cluster.metadata;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -11,11 +13,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.security.NodeCredentials;
@@ -29,7 +36,19 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
     private static final int TICK_MILLIS = 250;
 
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A snapshot taken under writes, which is consistent together with the log up to {@code endZxid}. */
+    record LeaderSnapshot(File file, long endZxid) {}
+
     static {
+        ZooKeeperProperties.setSystemProperties();
+        // This class replaces the process's handler of uncaught exceptions by one that only logs.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
+        Reflection.initialize(NIOServerCnxnFactory.class);
+        if (handler != null) {
+            Thread.setDefaultUncaughtExceptionHandler(handler);
+        }
         // System.exit would run the shutdown hook, which waits for the very thread that has failed.
         ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
     }
@@ -38,6 +57,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final DatadirCleanupManager cleanup;
     private final Thread thread;
     private final Peer peer;
+    private final FailStopTransactionLog log;
+    private volatile boolean hasServed;
 
     /** Returns once the data is loaded and the election has begun. */
     EmbeddedZooKeeper(MemberConfiguration member, Path dataDirectory) throws IOException {
@@ -49,8 +70,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "invalid metadata configuration: " + failure.getMessage(), failure);
         }
-        FileTxnSnapLog log = new FailStopTransactionLog(dataDirectory.toAbsolutePath());
-        thread = Thread.ofPlatform().daemon().name("zookeeper").start(() -> runPeer(configuration, log));
+        log = new FailStopTransactionLog(dataDirectory.toAbsolutePath());
+        thread = Thread.ofPlatform().daemon().name("zookeeper").start(() -> runPeer(configuration));
         try {
             peer = startedPeer.join();
         } catch (CompletionException failure) {
@@ -63,6 +84,11 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     boolean isRunning() {
         return thread.isAlive();
+    }
+
+    /** Returns whether this run has been part of an established quorum, however briefly. */
+    boolean hasServed() {
+        return hasServed;
     }
 
     MemberState getState() {
@@ -79,10 +105,44 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                     .setPhase(phase)
                     .setEpoch(peer.getCurrentEpoch())
                     .setLastZxid(peer.getLastProcessedZxid())
+                    .setStoreId(StoreIdentity.readStoreId(peer.getDatabase().getDataTree()))
                     .build();
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
+    }
+
+    /**
+     * Writes the leader's tree into the data directory {@code destination}. Returns once every transaction that was proposed
+     * before the snapshot ended is committed and in this member's log, which a commit does not wait for.
+     */
+    LeaderSnapshot saveLeaderSnapshot(Path destination) throws IOException {
+        Leader leader = peer.leader;
+        if (leader == null || getState().getPhase() != MemberPhase.MEMBER_PHASE_LEADING) {
+            throw createLeaderChangeException();
+        }
+        FileTxnSnapLog writer = new FileTxnSnapLog(destination.toFile(), destination.toFile());
+        try {
+            ZKDatabase database = peer.getDatabase();
+            File file = writer.save(database.getDataTree(), database.getSessionWithTimeOuts(), false);
+            long endZxid = leader.getLastProposed();
+            boolean isLogged = Concurrency.waitUntil(
+                    () -> peer.leader != leader
+                            || ZxidUtils.getCounterFromZxid(endZxid) == 0
+                            || Math.min(peer.getLastProcessedZxid(), log.getSyncedZxid()) >= endZxid,
+                    COMMIT_TIMEOUT);
+            if (!isLogged || peer.leader != leader) {
+                throw createLeaderChangeException();
+            }
+            return new LeaderSnapshot(file, endZxid);
+        } finally {
+            writer.close();
+        }
+    }
+
+    static SkyshardException createLeaderChangeException() {
+        return new SkyshardException(
+                ErrorCode.UNAVAILABLE, "the metadata leader changed or stalled during the backup; run it again");
     }
 
     @Override
@@ -92,12 +152,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(10));
     }
 
-    private void runPeer(QuorumPeerConfig configuration, FileTxnSnapLog log) {
+    private void runPeer(QuorumPeerConfig configuration) {
         try {
             new QuorumPeerMain() {
                 @Override
                 protected QuorumPeer getQuorumPeer() throws SaslException {
-                    return new Peer(log);
+                    return new Peer();
                 }
             }.runFromConfig(configuration);
         } catch (Throwable failure) {
@@ -108,7 +168,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     }
 
     private final class Peer extends QuorumPeer {
-        Peer(FileTxnSnapLog log) throws SaslException {
+        Peer() throws SaslException {
             super.setTxnFactory(log);
         }
 
@@ -118,8 +178,38 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         @Override
         public synchronized void start() {
-            super.start();
+            try {
+                super.start();
+            } catch (RuntimeException failure) {
+                // Releases the client port for the next attempt.
+                shutdown();
+                throw failure;
+            }
             startedPeer.complete(this);
+        }
+
+        @Override
+        public void setZabState(ZabState state) {
+            if (state == ZabState.BROADCAST) {
+                hasServed = true;
+            }
+            super.setZabState(state);
+        }
+
+        @Override
+        public void setCurrentEpoch(long epoch) throws IOException {
+            super.setCurrentEpoch(epoch);
+            log.syncDirectory();
+        }
+
+        @Override
+        public void setAcceptedEpoch(long epoch) throws IOException {
+            super.setAcceptedEpoch(epoch);
+            log.syncDirectory();
+        }
+
+        ZKDatabase getDatabase() {
+            return getZkDb();
         }
 
         /** Unlike {@code getLastLoggedZxid}, never reloads the database, which a synchronization may be replacing. */

@@ -1,20 +1,33 @@
 package org.skyshard.cluster.metadata;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ends the process when a write of the transaction log fails. ZooKeeper would rejoin the quorum and append after the torn
  * record, at which every replay stops, and so acknowledge transactions that are not durable.
+ *
+ * <p>It also syncs every snapshot and the name of every new file, which ZooKeeper does not.
  */
 final class FailStopTransactionLog extends FileTxnSnapLog {
     private static final Logger LOG = LoggerFactory.getLogger(FailStopTransactionLog.class);
+
+    /** Whether the next append creates a file. */
+    private volatile boolean logClosed = true;
+
+    private volatile boolean directorySyncNeeded;
+    private volatile long appendedZxid = -1;
+    private volatile long syncedZxid = -1;
 
     FailStopTransactionLog(Path dataDirectory) throws IOException {
         super(dataDirectory.toFile(), dataDirectory.toFile());
@@ -23,7 +36,15 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     @Override
     public boolean append(Request request) throws IOException {
         try {
-            return super.append(request);
+            boolean appended = super.append(request);
+            if (appended) {
+                appendedZxid = request.getHdr().getZxid();
+                if (logClosed) {
+                    logClosed = false;
+                    directorySyncNeeded = true;
+                }
+            }
+            return appended;
         } catch (IOException failure) {
             throw haltProcess(failure);
         }
@@ -32,7 +53,13 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     @Override
     public void commit() throws IOException {
         try {
+            long zxid = appendedZxid;
             super.commit();
+            if (directorySyncNeeded) {
+                directorySyncNeeded = false;
+                syncDirectory();
+            }
+            syncedZxid = zxid;
         } catch (IOException failure) {
             throw haltProcess(failure);
         }
@@ -42,9 +69,33 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     public void rollLog() throws IOException {
         try {
             super.rollLog();
+            logClosed = true;
         } catch (IOException failure) {
             throw haltProcess(failure);
         }
+    }
+
+    @Override
+    public boolean truncateLog(long zxid) {
+        logClosed = true;
+        return super.truncateLog(zxid);
+    }
+
+    /** An unsynced snapshot would be written in place, over an intact one of the same zxid. */
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
+        File snapshot = super.save(tree, sessions, true);
+        syncDirectory();
+        return snapshot;
+    }
+
+    /** Returns the last transaction that this process has made durable, or -1. */
+    long getSyncedZxid() {
+        return syncedZxid;
+    }
+
+    void syncDirectory() throws IOException {
+        LocalFileStore.syncPath(getDataLogDir().toPath());
     }
 
     private IOException haltProcess(IOException failure) {

@@ -42,6 +42,10 @@ public record MemberAddress(int index, String host, int clientPort) {
         return "metadata-" + index;
     }
 
+    String formatClientAddress() {
+        return HostAndPort.fromParts(host, clientPort).toString();
+    }
+
     public HostAndPort getControlAddress() {
         return HostAndPort.fromParts(host, clientPort + 3);
     }

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
 import org.skyshard.cluster.proto.FlagState;
+import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
@@ -104,16 +106,20 @@ public final class MemberClient implements AutoCloseable {
                     "only " + reachable.size() + " of " + members.size()
                             + " metadata members are reachable; start a majority, with empty directories if necessary");
         }
+        ForceRequest request = ForceRequest.newBuilder()
+                .setForceId(new SecureRandom().nextLong())
+                .build();
         for (MemberAddress member : reachable) {
             RpcErrors.invokeCall(
-                    () -> createStub(member, Duration.ofSeconds(10)).forceStart(EmptyMessage.getDefaultInstance()));
+                    () -> createStub(member, Duration.ofSeconds(10)).forceStart(request));
         }
     }
 
     /** Writes a consistent backup of the leader, which includes every write acknowledged before this call. */
     public void writeBackup(OutputStream output) throws IOException {
-        MemberAddress leader = findMembers(phase -> phase == MemberPhase.MEMBER_PHASE_LEADING).stream()
-                .findFirst()
+        List<MemberState> states = fetchStates(Duration.ofSeconds(10));
+        MemberAddress leader = StartupPolicy.findLeader(states)
+                .map(state -> members.get(states.indexOf(state)))
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.UNAVAILABLE, "no metadata leader is reachable; see 'skyshard metadata status'"));
         try {

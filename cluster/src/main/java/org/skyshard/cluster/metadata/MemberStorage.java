@@ -1,58 +1,55 @@
 package org.skyshard.cluster.metadata;
 
-import java.io.ByteArrayOutputStream;
+import static org.skyshard.cluster.metadata.DataDirectoryRecovery.MISSING_ZXID_FILE;
+import static org.skyshard.cluster.metadata.DataDirectoryRecovery.RESTORED_FILE;
+import static org.skyshard.cluster.metadata.StoreImage.VERSION_DIRECTORY;
+
+import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
-import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A metadata member's directory. {@code current} is ZooKeeper's data directory. During a catch-up the former one is
- * kept as {@code previous}; data that cannot be read is kept as {@code damaged}.
- *
- * <p>A backup is a ZIP file with one ZooKeeper snapshot, which has its own format version and checksum.
+ * A metadata member's directory. {@code current} is ZooKeeper's data directory. During a catch-up the former one is kept as
+ * {@code previous}. Data that may hold the last copy of a write is never deleted: {@code damaged} keeps files with a gap, and
+ * {@code replaced} keeps a log that a leader's may not contain.
  */
 public final class MemberStorage {
-    private static final Logger LOG = LoggerFactory.getLogger(MemberStorage.class);
-    private static final String VERSION_DIRECTORY = "version-2";
-    private static final MemberState NO_DATA =
-            MemberState.newBuilder().setEpoch(-1).setLastZxid(-1).build();
+    private static final Set<String> DATA_DIRECTORY_ENTRIES = Set.of(
+            VERSION_DIRECTORY, "myid", "initialize", RESTORED_FILE, MISSING_ZXID_FILE, MISSING_ZXID_FILE + ".tmp");
 
     static {
-        // Without this, ZooKeeper gives an empty member zxid 0, and lets it vote.
-        System.setProperty("zookeeper.db.autocreate", "false");
+        ZooKeeperProperties.setSystemProperties();
     }
 
     private final Path root;
     private final Path current;
     private final Path previous;
     private final Path damaged;
+    private final Path forceIdFile;
+    private final Path backupScratch;
 
     public MemberStorage(Path root) {
         this.root = root;
         current = root.resolve("current");
         previous = root.resolve("previous");
         damaged = root.resolve("damaged");
+        forceIdFile = root.resolve("force-start-id");
+        backupScratch = root.resolve("skyshard-backup.tmp");
     }
 
     Path getDataDirectory() {
@@ -61,15 +58,39 @@ public final class MemberStorage {
 
     /** Keeps the newer side of an interrupted catch-up and returns its position. ZooKeeper must not be running. */
     MemberState recoverState() throws IOException {
-        MemberState state = readStateOrQuarantine(current);
-        MemberState previousState = readStateOrQuarantine(previous);
-        if (StartupPolicy.LOG_ORDER.compare(previousState, state) > 0) {
+        checkOwnership();
+        LocalFileStore.deleteTree(backupScratch);
+        MemberState state = DataDirectoryRecovery.recoverDirectory(current, damaged);
+        if (state.getLastZxid() < 0 && !state.getDamaged() && !Files.exists(previous)) {
+            reclaimQuarantinedData();
+        }
+        MemberState previousState = DataDirectoryRecovery.recoverDirectory(previous, damaged);
+        if (StartupPolicy.LOG_ORDER.thenComparing(MemberState::getDamaged).compare(previousState, state) > 0) {
             deleteTree(current);
             moveDurably(previous, current);
             state = previousState;
         }
         deleteTree(previous);
-        return state.toBuilder().setDamaged(Files.exists(damaged)).build();
+        return state;
+    }
+
+    /** Returns the ID of the last forced start that this member's data follows, or 0. */
+    long readForceId() throws IOException {
+        return DataDirectoryRecovery.readNumber(forceIdFile, 0);
+    }
+
+    void writeForceId(long forceId) throws IOException {
+        DataDirectoryRecovery.writeNumber(forceIdFile, forceId);
+    }
+
+    /** Returns the directory of a permanent copy of the data. */
+    Path keepReplacedData() throws IOException {
+        return DataDirectoryRecovery.keepCopy(current, root.resolve("replaced"));
+    }
+
+    /** Deletes a store to which nothing has been written. */
+    void deleteUnusedData() throws IOException {
+        deleteTree(current);
     }
 
     /** Leaves an empty data directory, with which ZooKeeper joins an established quorum but never votes. */
@@ -93,141 +114,80 @@ public final class MemberStorage {
         }
     }
 
+    /** Makes the next leader's epoch greater than {@code epoch}. */
+    void raiseAcceptedEpoch(long epoch) throws IOException {
+        Path file = current.resolve(VERSION_DIRECTORY).resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+        DataDirectoryRecovery.writeNumber(file, Math.max(epoch, DataDirectoryRecovery.readNumber(file, 0)));
+    }
+
     /** Called once the member is synchronized with a leader. */
     void discardOldData() throws IOException {
-        syncDataDirectory();
-        deleteTree(previous);
-        deleteTree(damaged);
-    }
-
-    /** Makes the names of ZooKeeper's files durable. */
-    private void syncDataDirectory() throws IOException {
         LocalFileStore.syncPath(current.resolve(VERSION_DIRECTORY));
+        Files.deleteIfExists(current.resolve(MISSING_ZXID_FILE));
+        Files.deleteIfExists(current.resolve(RESTORED_FILE));
+        LocalFileStore.syncPath(current);
+        deleteTree(previous);
     }
 
-    /**
-     * Returns a backup of a running member. ZooKeeper's snapshots are inconsistent without the log that follows them,
-     * so the files are copied, snapshots first, and replayed into a new snapshot.
-     */
-    synchronized byte[] createBackup() throws IOException {
-        Path copy = root.resolve("backup");
-        deleteTree(copy);
-        Path versionDirectory = Files.createDirectories(copy.resolve(VERSION_DIRECTORY));
+    /** Writes a backup of the running leader {@code zooKeeper}, without a second copy of the store in memory. */
+    synchronized void writeBackup(EmbeddedZooKeeper zooKeeper, OutputStream output) throws IOException {
         try {
-            for (String pattern : List.of("snapshot.*", "log.*")) {
-                try (var files = Files.newDirectoryStream(current.resolve(VERSION_DIRECTORY), pattern)) {
-                    for (Path file : files) {
-                        Files.copy(file, versionDirectory.resolve(file.getFileName()));
-                    }
-                }
-            }
-            FileTxnSnapLog log = new FileTxnSnapLog(copy.toFile(), copy.toFile());
-            ZKDatabase database = new ZKDatabase(log);
-            try {
-                database.loadDataBase();
-                Path snapshot = log.save(database.getDataTree(), database.getSessionWithTimeOuts(), false)
-                        .toPath();
-                ByteArrayOutputStream backup = new ByteArrayOutputStream();
-                try (ZipOutputStream archive = new ZipOutputStream(backup)) {
-                    archive.putNextEntry(new ZipEntry(snapshot.getFileName().toString()));
-                    Files.copy(snapshot, archive);
-                }
-                return backup.toByteArray();
-            } finally {
-                database.close();
-            }
+            EmbeddedZooKeeper.LeaderSnapshot snapshot = zooKeeper.saveLeaderSnapshot(backupScratch);
+            MetadataBackup.writeArchive(snapshot.file(), current, snapshot.endZxid(), output);
         } finally {
-            deleteTree(copy);
+            LocalFileStore.deleteTree(backupScratch);
         }
     }
 
-    /** Installs a backup in a stopped member that has no data. */
+    /** Installs a backup, as a store with a new ID, in a stopped member that has no data. */
     public void restoreBackup(Path backupFile) throws IOException {
-        try (Subscription _ = DirectoryLock.lockDirectory(root);
-                ZipInputStream archive = new ZipInputStream(Files.newInputStream(backupFile))) {
+        try (Subscription _ = DirectoryLock.lockDirectory(root)) {
             if (Files.exists(current) || Files.exists(previous)) {
                 throw new SkyshardException(
                         ErrorCode.CONFLICT, root + " contains metadata; restore into an empty directory");
             }
-            ZipEntry entry = archive.getNextEntry();
-            if (entry == null || !entry.getName().matches("snapshot\\.[0-9a-f]+")) {
-                throw new SkyshardException(ErrorCode.INVALID_INPUT, backupFile + " is not a metadata backup");
+            LocalFileStore.deleteTree(backupScratch);
+            try {
+                StoreImage image = MetadataBackup.readArchive(backupFile, backupScratch.resolve("extracted"));
+                StoreIdentity.renewStoreId(image.getTree());
+                Path staging = backupScratch.resolve("restored");
+                image.saveSnapshot(staging);
+                Files.createFile(staging.resolve(RESTORED_FILE));
+                LocalFileStore.syncPath(staging);
+                moveDurably(staging, current);
+                LocalFileStore.syncPath(root.resolve(".."));
+            } finally {
+                LocalFileStore.deleteTree(backupScratch);
             }
-            Path staging = root.resolve("backup");
-            deleteTree(staging);
-            Path versionDirectory = Files.createDirectories(staging.resolve(VERSION_DIRECTORY));
-            Path snapshot = versionDirectory.resolve(entry.getName());
-            Files.copy(archive, snapshot);
-            readState(staging);
-            LocalFileStore.syncPath(snapshot);
-            LocalFileStore.syncPath(versionDirectory);
-            moveDurably(staging, current);
         }
     }
 
-    private MemberState readStateOrQuarantine(Path directory) throws IOException {
-        try {
-            return readState(directory);
-        } catch (IOException | IllegalArgumentException failure) {
-            Path destination =
-                    Files.createDirectories(damaged).resolve(UUID.randomUUID().toString());
-            LOG.error("cannot read {}; moving it to {}: {}", directory, destination, failure.toString());
-            moveDurably(directory, destination);
-            return NO_DATA;
+    /** Refuses a directory in which another program uses the names that this class deletes. */
+    private void checkOwnership() throws IOException {
+        for (Path directory : List.of(current, previous)) {
+            if (Files.exists(directory)
+                    && !Files.isDirectory(directory.resolve(VERSION_DIRECTORY))
+                    && !(Files.isDirectory(directory)
+                            && Arrays.stream(TransactionLogCursor.listFiles(directory))
+                                    .allMatch(file -> DATA_DIRECTORY_ENTRIES.contains(file.getName())))) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        directory + " was not created by Skyshard, which needs that name; choose another --dir");
+            }
         }
     }
 
-    private static MemberState readState(Path directory) throws IOException {
-        if (!Files.isDirectory(directory.resolve(VERSION_DIRECTORY))) {
-            return NO_DATA;
-        }
-        Files.deleteIfExists(directory.resolve("initialize"));
-        FileTxnSnapLog log = new FileTxnSnapLog(directory.toFile(), directory.toFile());
-        try {
-            long lastZxid = replayLog(log);
-            if (lastZxid < 0) {
-                return NO_DATA;
+    /** Earlier versions moved the whole data directory to {@code damaged/UUID}, also for a torn or a large record. */
+    private void reclaimQuarantinedData() throws IOException {
+        if (Files.isDirectory(damaged)) {
+            Optional<File> newest = Arrays.stream(TransactionLogCursor.listFiles(damaged))
+                    .filter(file ->
+                            file.getName().matches("[0-9a-f-]{36}") && new File(file, VERSION_DIRECTORY).exists())
+                    .max(Comparator.comparingLong(File::lastModified));
+            if (newest.isPresent()) {
+                moveDurably(newest.get().toPath(), previous);
             }
-            Path epochFile = directory.resolve(VERSION_DIRECTORY).resolve("currentEpoch");
-            long epoch = lastZxid >> 32;
-            if (Files.exists(epochFile)) {
-                long storedEpoch = Long.parseLong(Files.readString(epochFile).strip());
-                if (storedEpoch < epoch) {
-                    // A crash between receiving a snapshot and recording its epoch; ZooKeeper would refuse to start.
-                    Files.delete(epochFile);
-                }
-                epoch = Math.max(epoch, storedEpoch);
-            }
-            return MemberState.newBuilder()
-                    .setEpoch(epoch)
-                    .setLastZxid(lastZxid)
-                    .build();
-        } finally {
-            log.close();
         }
-    }
-
-    /**
-     * Returns the last zxid, or -1 without data. ZooKeeper silently skips a damaged snapshot and the rest of a damaged log file.
-     * The zxids also jump at each epoch, so a jump proves missing transactions only if the tree's digest first differs there.
-     */
-    private static long replayLog(FileTxnSnapLog log) throws IOException {
-        DataTree tree = new DataTree();
-        AtomicLong firstMismatchZxid = new AtomicLong(-1);
-        AtomicLong previousZxid = new AtomicLong(-1);
-        Set<Long> zxidsAfterJumps = new HashSet<>();
-        tree.addDigestWatcher(zxid -> firstMismatchZxid.compareAndSet(-1, zxid));
-        long lastZxid = log.restore(tree, new ConcurrentHashMap<>(), (header, _, _) -> {
-            long zxid = header.getZxid();
-            if (zxid > Math.max(previousZxid.getAndSet(zxid), log.getLastSnapshotInfo().zxid) + 1) {
-                zxidsAfterJumps.add(zxid);
-            }
-        });
-        if (zxidsAfterJumps.contains(firstMismatchZxid.get())) {
-            throw new IOException(
-                    "transactions are missing before zxid 0x" + Long.toHexString(firstMismatchZxid.get()));
-        }
-        return lastZxid;
     }
 
     private void moveDurably(Path source, Path destination) throws IOException {
@@ -237,7 +197,7 @@ public final class MemberStorage {
 
     /** Renames first, so that a crash cannot leave a part of the tree under its name. */
     private void deleteTree(Path directory) throws IOException {
-        Path deleted = root.resolve("deleted");
+        Path deleted = root.resolve("skyshard-deleted.tmp");
         LocalFileStore.deleteTree(deleted);
         if (Files.exists(directory)) {
             moveDurably(directory, deleted);

@@ -1,10 +1,14 @@
 package org.skyshard.cluster.metadata;
 
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +18,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
-import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
 import org.skyshard.cluster.proto.FlagState;
+import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
@@ -33,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * A metadata node: ZooKeeper, started only when {@link StartupPolicy} allows it.
  *
  * <p>Transitions: WAITING to CATCHING_UP or ELECTING; CATCHING_UP to FOLLOWING, or back to WAITING if the leader
- * disappears first; ELECTING, FOLLOWING and LEADING to each other; any phase to WAITING if ZooKeeper stops.
+ * disappears first; ELECTING, FOLLOWING and LEADING to each other; any phase to WAITING if ZooKeeper stops or this
+ * member has been replaced.
  */
 public final class MetadataMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataMember.class);
@@ -42,27 +47,47 @@ public final class MetadataMember implements AutoCloseable {
     private static final Duration FORCE_DURATION = Duration.ofSeconds(30);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
 
+    private static final Duration LOG_DELAY = Duration.ofSeconds(3);
+    private static final Duration MEMBERSHIP_CHECK_INTERVAL = Duration.ofMillis(500);
+
+    /** The members that a forced start omits may have later epochs, which must be neither reused nor preferred. */
+    private static final long FORCED_EPOCH_INCREMENT = 1000;
+
+    private static final int BACKUP_BUFFER_BYTES = 1 << 20;
+
+    private final long incarnation = new SecureRandom().nextLong();
     private final MemberConfiguration configuration;
     private final Subscription directoryLock;
     private final MemberStorage storage;
     private final MemberClient client;
     private final RpcServer server;
     private final BackgroundTask supervisor;
+    private final BackgroundTask membershipCheck;
 
     private volatile MemberState storedState;
     private volatile @Nullable EmbeddedZooKeeper zooKeeper;
     private volatile boolean catchingUp;
     private volatile long forcedUntilNanos = System.nanoTime();
     private final Queue<CompletableFuture<Boolean>> servingWaiters = new ConcurrentLinkedQueue<>();
+    private volatile long forceId;
+    private volatile String waitReason = "";
+    private volatile boolean replaced;
     private boolean oldDataDiscarded;
-    private long lastLogNanos = System.nanoTime();
+    private boolean wasAheadOfLeader;
+    private long nextLogNanos = System.nanoTime() + LOG_DELAY.toNanos();
 
     /** Starts the member and returns without waiting for a quorum. */
     public MetadataMember(MemberConfiguration configuration) throws IOException {
         this.configuration = configuration;
         directoryLock = DirectoryLock.lockDirectory(configuration.dataDirectory());
         storage = new MemberStorage(configuration.dataDirectory());
-        storedState = storage.recoverState();
+        try {
+            storedState = storage.recoverState();
+            forceId = storage.readForceId();
+        } catch (IOException | RuntimeException failure) {
+            directoryLock.close();
+            throw failure;
+        }
         client = new MemberClient(configuration.members(), configuration.credentials());
         MemberAddress address = configuration.getOwnAddress();
         server = new RpcServer(
@@ -72,7 +97,9 @@ public final class MetadataMember implements AutoCloseable {
                 configuration.credentials());
         server.addDiskBoundService(new ControlService());
         supervisor = new BackgroundTask("metadata-supervisor", Duration.ofMillis(100), this::advanceState);
+        membershipCheck = new BackgroundTask("metadata-membership", MEMBERSHIP_CHECK_INTERVAL, this::detectReplacement);
         supervisor.start();
+        membershipCheck.start();
     }
 
     /** Returns whether this member is part of an established quorum. */
@@ -81,20 +108,33 @@ public final class MetadataMember implements AutoCloseable {
     }
 
     public MemberState getState() {
+        MemberState.Builder state = storedState.toBuilder()
+                .setPhase(catchingUp ? MemberPhase.MEMBER_PHASE_CATCHING_UP : MemberPhase.MEMBER_PHASE_WAITING);
         EmbeddedZooKeeper running = zooKeeper;
         if (running != null) {
-            MemberState state = running.getState();
-            if (!catchingUp || isServing(state)) {
-                return state;
+            MemberState runningState = running.getState();
+            if (running.hasServed()) {
+                state = runningState.toBuilder();
+            } else if (!catchingUp) {
+                // The other voters still need to know whether the data is damaged or restored.
+                state = runningState.toBuilder()
+                        .setDamaged(state.getDamaged())
+                        .setMissingZxid(state.getMissingZxid())
+                        .setRestored(state.getRestored());
             }
         }
-        return storedState.toBuilder()
-                .setPhase(catchingUp ? MemberPhase.MEMBER_PHASE_CATCHING_UP : MemberPhase.MEMBER_PHASE_WAITING)
+        return state.setForceId(forceId)
+                .addAllMemberAddresses(configuration.members().stream()
+                        .map(MemberAddress::formatClientAddress)
+                        .toList())
+                .setIncarnation(incarnation)
+                .setWaitReason(waitReason)
                 .build();
     }
 
     @Override
     public void close() {
+        membershipCheck.close();
         supervisor.close();
         server.close();
         EmbeddedZooKeeper running = zooKeeper;
@@ -116,8 +156,13 @@ public final class MetadataMember implements AutoCloseable {
             EmbeddedZooKeeper running = zooKeeper;
             if (running == null) {
                 startIfAllowed();
-            } else if (isServing(running.getState()) && running.isRunning()) {
-                servingWaiters.forEach(waiter -> waiter.complete(true));
+            } else if (replaced || !running.isRunning()) {
+                LOG.warn("ZooKeeper stopped, or this member was replaced");
+                stopZooKeeper(running);
+            } else if (running.hasServed()) {
+                if (isServing(running.getState())) {
+                    servingWaiters.forEach(waiter -> waiter.complete(true));
+                }
                 if (!oldDataDiscarded) {
                     storage.discardOldData();
                     oldDataDiscarded = true;
@@ -126,20 +171,39 @@ public final class MetadataMember implements AutoCloseable {
                             "joined the quorum at zxid 0x{}",
                             Long.toHexString(running.getState().getLastZxid()));
                 }
-            } else if (!running.isRunning() || (catchingUp && !isLeaderEstablished())) {
-                LOG.warn("ZooKeeper stopped, or the leader disappeared before this member caught up");
-                catchingUp = true;
-                running.close();
-                zooKeeper = null;
+            } else if (catchingUp && !isLeaderEstablished() && !running.hasServed()) {
+                LOG.warn("the leader disappeared before this member caught up");
+                stopZooKeeper(running);
             }
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
     }
 
+    private void stopZooKeeper(EmbeddedZooKeeper running) {
+        catchingUp = true;
+        zooKeeper = null;
+        running.close();
+    }
+
     private boolean isLeaderEstablished() {
-        return client.fetchStates(POLL_TIMEOUT).stream()
-                .anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING);
+        return StartupPolicy.findLeader(client.fetchStates(POLL_TIMEOUT)).isPresent();
+    }
+
+    /** A member may be replaced while it is paused or cut off, and then return without a restart. */
+    private void detectReplacement() {
+        if (zooKeeper != null && !replaced) {
+            StartupChecks.checkMembership(
+                            configuration.index(),
+                            getState(),
+                            client.fetchStates(POLL_TIMEOUT),
+                            state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING)
+                    .ifPresent(reason -> {
+                        LOG.error("leaving the quorum: {}", reason);
+                        replaced = true;
+                        supervisor.requestRun();
+                    });
+        }
     }
 
     private void startIfAllowed() throws IOException {
@@ -148,18 +212,46 @@ public final class MetadataMember implements AutoCloseable {
             catchingUp = false;
         }
         List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
-        StartupPolicy.Action action =
-                StartupPolicy.chooseAction(configuration.index(), states, System.nanoTime() - forcedUntilNanos < 0);
+        if (storedState.getLastZxid() >= 0
+                && !StartupChecks.hasChanges(storedState)
+                && !storedState.getDamaged()
+                && states.stream().anyMatch(state -> state.getStoreId() != StoreIdentity.UNUSED)) {
+            // Its epoch could otherwise win the election.
+            storage.deleteUnusedData();
+            storedState = storage.recoverState();
+            return;
+        }
+        Optional<MemberState> leader = StartupPolicy.findLeader(states);
+        wasAheadOfLeader |= leader.filter(state -> StartupPolicy.LOG_ORDER.compare(storedState, state) > 0)
+                .isPresent();
+        boolean forced = System.nanoTime() - forcedUntilNanos < 0;
+        waitReason = StartupChecks.checkMembership(configuration.index(), getState(), states, _ -> true)
+                .or(() -> StartupPolicy.findWaitReason(configuration.index(), states, forced))
+                .orElse("");
+        StartupPolicy.Action action = waitReason.isEmpty()
+                ? StartupPolicy.chooseAction(configuration.index(), states, forced)
+                : StartupPolicy.Action.WAIT;
         switch (action) {
             case WAIT -> {
                 logWaiting(states);
                 return;
             }
             case CATCH_UP -> {
+                keepDivergentData(leader.orElseThrow());
                 catchingUp = true;
                 storage.prepareCatchUp();
             }
-            case VOTE -> storage.prepareVote(storedState);
+            case VOTE -> {
+                MemberState newest = Collections.max(
+                        states.stream().filter(StartupChecks::isReachable).toList(), StartupPolicy.LOG_ORDER);
+                if (!forced) {
+                    keepDivergentData(newest);
+                }
+                storage.prepareVote(storedState);
+                if (forced) {
+                    storage.raiseAcceptedEpoch(newest.getEpoch() + FORCED_EPOCH_INCREMENT);
+                }
+            }
         }
         LOG.info(
                 "starting ZooKeeper: action={}, epoch={}, lastZxid=0x{}",
@@ -167,21 +259,41 @@ public final class MetadataMember implements AutoCloseable {
                 storedState.getEpoch(),
                 Long.toHexString(storedState.getLastZxid()));
         oldDataDiscarded = false;
+        replaced = false;
         zooKeeper = new EmbeddedZooKeeper(configuration, storage.getDataDirectory());
     }
 
-    private void logWaiting(List<MemberState> states) {
-        if (System.nanoTime() - lastLogNanos > LOG_INTERVAL.toNanos()) {
-            lastLogNanos = System.nanoTime();
+    /** Keeps a copy of a log that may have writes which the leader lacks. */
+    private void keepDivergentData(MemberState leader) throws IOException {
+        boolean missedForcedStart = leader.getForceId() != forceId;
+        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart)) {
             LOG.warn(
-                    "not voting until a leader is established or all members have compared logs; members are {}; see 'skyshard metadata status'",
-                    states.stream().map(MemberState::getPhase).toList());
+                    "the leader may lack writes of this member's log, which is kept in {}", storage.keepReplacedData());
+        }
+        wasAheadOfLeader = false;
+        if (missedForcedStart) {
+            recordForceId(leader.getForceId());
+        }
+    }
+
+    private synchronized void recordForceId(long id) throws IOException {
+        storage.writeForceId(id);
+        forceId = id;
+    }
+
+    private void logWaiting(List<MemberState> states) {
+        if (System.nanoTime() - nextLogNanos > 0) {
+            nextLogNanos = System.nanoTime() + LOG_INTERVAL.toNanos();
+            LOG.warn(
+                    "not voting: {}",
+                    waitReason.isEmpty()
+                            ? "waiting for the election; members are "
+                                    + states.stream().map(MemberState::getPhase).toList()
+                            : waitReason);
         }
     }
 
     private final class ControlService extends MemberServiceGrpc.MemberServiceImplBase {
-        private final long incarnation = new SecureRandom().nextLong();
-
         /** See {@link QuorumFlags}. There is one for each publish or drop. */
         private final Set<Long> setFlagIds = ConcurrentHashMap.newKeySet();
 
@@ -217,16 +329,31 @@ public final class MetadataMember implements AutoCloseable {
         }
 
         @Override
-        public void forceStart(EmptyMessage request, StreamObserver<EmptyMessage> observer) {
-            LOG.warn("an operator allowed a start without the unreachable members");
-            forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
-            RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+        public void forceStart(ForceRequest request, StreamObserver<EmptyMessage> observer) {
+            LOG.warn("an operator allowed a start without the writes of unreachable, empty or damaged members");
+            RpcErrors.sendResponse(observer, () -> {
+                try {
+                    recordForceId(request.getForceId());
+                } catch (IOException failure) {
+                    throw SkyshardException.classify(failure);
+                }
+                forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
+                return EmptyMessage.getDefaultInstance();
+            });
         }
 
         @Override
         public void createBackup(EmptyMessage request, StreamObserver<FileBlock> observer) {
             try {
-                FileBlocks.splitBytes(storage.createBackup()).forEach(observer::onNext);
+                EmbeddedZooKeeper running = zooKeeper;
+                if (running == null) {
+                    throw EmbeddedZooKeeper.createLeaderChangeException();
+                }
+                storage.writeBackup(
+                        running,
+                        new BufferedOutputStream(
+                                new BlockOutputStream((ServerCallStreamObserver<FileBlock>) observer),
+                                BACKUP_BUFFER_BYTES));
                 observer.onCompleted();
             } catch (IOException | RuntimeException failure) {
                 observer.onError(RpcErrors.toStatusException(failure));

@@ -3,6 +3,7 @@ package org.skyshard.cluster.metadata;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,8 @@ import org.skyshard.cluster.proto.MemberState;
  *   <li>Otherwise all members must answer. Only a bare quorum that includes the newest log starts voting. Every vote in
  *       it is needed, so the newest log wins; the other members then catch up.
  * </ul>
+ *
+ * <p>In both cases it waits while one of the {@link StartupChecks} fails.
  */
 final class StartupPolicy {
     enum Action {
@@ -31,9 +34,30 @@ final class StartupPolicy {
 
     private StartupPolicy() {}
 
-    /** @param forced whether an operator has accepted the loss of writes that only unreachable members have */
+    /** Returns the leader of the highest epoch; a deposed one reports its former phase for a few seconds. */
+    static Optional<MemberState> findLeader(List<MemberState> states) {
+        return states.stream()
+                .filter(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING)
+                .max(LOG_ORDER);
+    }
+
+    /** Returns why the member must wait, unless it may start or merely waits for its turn. */
+    static Optional<String> findWaitReason(int ownIndex, List<MemberState> states, boolean forced) {
+        if (!StartupChecks.isReachable(states.get(ownIndex))) {
+            return Optional.of("this member does not reach itself at its address in --metadata");
+        }
+        Optional<MemberState> leader = findLeader(states);
+        return leader.isPresent()
+                ? StartupChecks.checkCatchUp(states.get(ownIndex), leader.get())
+                : StartupChecks.checkElection(states, forced);
+    }
+
+    /** @param forced whether an operator has accepted the loss of writes that only unreachable, empty or damaged members had */
     static Action chooseAction(int ownIndex, List<MemberState> states, boolean forced) {
-        if (states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING)) {
+        if (findWaitReason(ownIndex, states, forced).isPresent()) {
+            return Action.WAIT;
+        }
+        if (findLeader(states).isPresent()) {
             return Action.CATCH_UP;
         }
         int quorumSize = states.size() / 2 + 1;
@@ -42,13 +66,7 @@ final class StartupPolicy {
                 .filter(index -> states.get(index).getPhase() != MemberPhase.MEMBER_PHASE_UNREACHABLE)
                 .sorted(Comparator.comparing(states::get, LOG_ORDER.reversed()))
                 .toList();
-        if (newestFirst.size() < (forced ? quorumSize : states.size())) {
-            return Action.WAIT;
-        }
-        boolean unreadableDataOnly = states.get(newestFirst.getFirst()).getLastZxid() <= 0
-                && states.stream().anyMatch(MemberState::getDamaged);
-        if (unreadableDataOnly
-                || states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP)) {
+        if (states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP)) {
             return Action.WAIT;
         }
         Set<Integer> voters = newestFirst.stream()

@@ -38,7 +38,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
             Settings.EMPTY.getValue(NodeSettings.METADATA_SESSION_TIMEOUT);
 
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
-    private static final String BARRIER_PATH = "/barrier";
+    static final String BARRIER_PATH = "/barrier";
     private static final int OPERATION_OVERHEAD_BYTES = 64;
     private static final int READ_BATCH_SIZE = 500;
     private static final byte[] NO_DATA = {};

@@ -9,13 +9,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import org.apache.zookeeper.server.quorum.Learner;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -23,61 +20,7 @@ import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.QuorumFlag;
 
 /** Member 2 is down, members 0 and 1 acknowledge a write and stop, and member 1 returns with an old or empty disk. */
-class MemberRestartTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-    private String addresses = MemberAddress.allocateLocalAddresses(3);
-    private final Map<Integer, MetadataMember> members = new HashMap<>();
-
-    @TempDir
-    Path directory;
-
-    @AfterEach
-    void stopAllMembers() {
-        members.values().forEach(MetadataMember::close);
-        members.clear();
-    }
-
-    private MemberConfiguration configureMember(int index) {
-        return MemberConfiguration.createLocal(addresses, index, directory.resolve("member-" + index));
-    }
-
-    private void startMembers(int... indexes) throws IOException {
-        for (int index : indexes) {
-            members.put(index, new MetadataMember(configureMember(index)));
-        }
-    }
-
-    private void awaitQuorum() {
-        await().atMost(TIMEOUT).until(() -> members.values().stream().allMatch(MetadataMember::isServing));
-    }
-
-    private ZooKeeperStore connectToMember(int index) {
-        ZooKeeperStore store = new ZooKeeperStore(addresses.split(",")[index], Duration.ofSeconds(10), null);
-        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
-        return store;
-    }
-
-    private void createEntry(int index, String path) {
-        try (ZooKeeperStore store = connectToMember(index)) {
-            store.commit(new MetadataOperation.Create(path, new byte[0]));
-        }
-    }
-
-    private List<String> listJobs(int index) {
-        try (ZooKeeperStore store = connectToMember(index)) {
-            return store.listChildren("/jobs");
-        }
-    }
-
-    private static void copyTree(Path source, Path destination) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, destination.resolve(source.relativize(path)));
-            }
-        }
-    }
-
+class MemberRestartTest extends MemberFixture {
     private void acknowledgeWriteAndLoseDisk(boolean restoreOldCopy) throws IOException {
         Path memberDirectory = configureMember(1).dataDirectory();
         startMembers(0, 1, 2);
@@ -141,7 +84,19 @@ class MemberRestartTest {
             }
         }
         assertThat(storage.recoverState().getDamaged()).isTrue();
-        assertThat(storage.recoverState().getLastZxid()).isEqualTo(-1);
+        assertThat(storage.recoverState().getLastZxid() >> 32).isEqualTo(1);
+        assertThat(storage.recoverState().getEpoch()).isEqualTo(1);
+        startMembers(0);
+        awaitWaitReason(0, "empty or damaged");
+    }
+
+    /** ZooKeeper reads these options once, so they must be set before it loads the classes. */
+    @Test
+    void closesQuorumSocketsWithoutWaitingForBlockedWrites() throws IOException {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        assertThat(Learner.closeSocketAsync).isTrue();
+        assertThat(LearnerHandler.closeSocketAsync).isTrue();
     }
 
     @Test

@@ -1,0 +1,200 @@
+package org.skyshard.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.file.LocalFileStore;
+
+/** Starts members with directories or addresses that are not theirs. */
+class MemberIdentityTest extends MemberFixture {
+    private void createStore(String jobName) throws IOException {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        createEntry(0, "/jobs/" + jobName);
+        for (int index = 0; index < 3; index++) {
+            assertThat(listJobs(index)).contains(jobName);
+        }
+    }
+
+    /** Stops the members, and moves their directories to names with {@code label}. */
+    private void unmountDirectories(String label, int... indexes) throws IOException {
+        for (int index : indexes) {
+            stopMember(index);
+            Files.move(configureMember(index).dataDirectory(), directory.resolve(label + index));
+        }
+    }
+
+    private void mountDirectories(String label, int... indexes) throws IOException {
+        for (int index : indexes) {
+            stopMember(index);
+            LocalFileStore.deleteTree(configureMember(index).dataDirectory());
+            Files.move(directory.resolve(label + index), configureMember(index).dataDirectory());
+        }
+    }
+
+    private void stopMember(int index) {
+        if (members.containsKey(index)) {
+            members.remove(index).close();
+        }
+    }
+
+    private void assertRestartRecovers(String... jobNames) throws IOException {
+        stopAllMembers();
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        assertThat(listJobs(2)).containsExactly(jobNames);
+    }
+
+    @Test
+    void refusesDirectoryOfAnotherCluster() throws IOException {
+        createStore("foreign");
+        assertRestartRecovers("foreign");
+        unmountDirectories("foreign", 0, 1, 2);
+        createStore("own");
+        unmountDirectories("own", 2);
+        mountDirectories("foreign", 2);
+        startMembers(2);
+        awaitWaitReason(2, "but the leader serves the store created at");
+
+        stopAllMembers();
+        startMembers(0, 1, 2);
+        awaitWaitReason(0, "on metadata-0 and metadata-1, and the store created at");
+        mountDirectories("own", 2);
+        assertRestartRecovers("own");
+    }
+
+    @Test
+    void keepsLogIfMembersOnceStartedWithoutTheirVolumes() throws IOException {
+        createStore("own");
+        unmountDirectories("own", 0, 1, 2);
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        mountDirectories("own", 0);
+        startMembers(0);
+        awaitWaitReason(0, "the leader serves an empty store");
+        stopAllMembers();
+        mountDirectories("own", 1);
+        assertRestartRecovers("own");
+    }
+
+    @Test
+    void waitsIfAMajorityIsEmptyAndKeepsLogsThatAForcedStartOmitted() throws IOException {
+        createStore("old");
+        stopMember(2);
+        createEntry(0, "/jobs/new");
+        unmountDirectories("own", 0, 1);
+        startMembers(0, 1, 2);
+        awaitWaitReason(2, "metadata-0 and metadata-1, a majority, are empty or damaged");
+
+        forceStart();
+        mountDirectories("own", 0);
+        startMembers(0);
+        awaitQuorum();
+        assertThat(listJobs(0)).containsExactly("old");
+        assertThat(configureMember(0).dataDirectory().resolve("replaced"))
+                .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    @Test
+    void omittedMemberDoesNotOverruleAForcedStart() throws IOException {
+        createStore("old");
+        stopAllMembers();
+        copyTree(configureMember(2).dataDirectory(), directory.resolve("old2"));
+        for (int restart = 0; restart < 2; restart++) {
+            assertRestartRecovers("old");
+        }
+        unmountDirectories("own", 0, 1);
+        mountDirectories("old", 2);
+        startMembers(1, 2);
+        forceStart();
+        createEntry(2, "/jobs/new");
+        stopAllMembers();
+        mountDirectories("own", 0);
+        assertRestartRecovers("new", "old");
+    }
+
+    @Test
+    void waitsIfItsLogIsAheadOfTheLeaders() throws IOException {
+        createStore("old");
+        stopAllMembers();
+        for (int index = 0; index < 3; index++) {
+            copyTree(configureMember(index).dataDirectory(), directory.resolve("old" + index));
+        }
+        assertRestartRecovers("old");
+        stopAllMembers();
+        createStore("new");
+        unmountDirectories("new", 0, 1, 2);
+        mountDirectories("old", 0, 1, 2);
+        assertRestartRecovers("old");
+        mountDirectories("new", 0);
+        startMembers(0);
+        awaitWaitReason(0, "is ahead of the leader's");
+        stopAllMembers();
+        mountDirectories("new", 1, 2);
+        assertRestartRecovers("new", "old");
+    }
+
+    @Test
+    void refusesDirectoryFromBeforeARestore() throws IOException {
+        createStore("old");
+        Path backup = writeBackup();
+        assertRestartRecovers("old");
+        createEntry(0, "/jobs/undone");
+        unmountDirectories("before", 0, 1, 2);
+        new MemberStorage(configureMember(1).dataDirectory()).restoreBackup(backup);
+        mountDirectories("before", 2);
+        startMembers(0, 1, 2);
+        awaitWaitReason(1, "the members hold different stores");
+        unmountDirectories("before", 2);
+        assertRestartRecovers("old");
+    }
+
+    @Test
+    void refusesReplacedMember() throws IOException {
+        MemberConfiguration replaced = MemberConfiguration.createLocal(addresses, 2, directory.resolve("replaced"));
+        addresses = addresses.substring(0, addresses.lastIndexOf(',') + 1) + MemberAddress.allocateLocalAddresses(1);
+        createStore("own");
+        members.put(3, new MetadataMember(replaced));
+        awaitWaitReason(3, "if this member was replaced, stop it for good");
+    }
+
+    @Test
+    void leavesTheQuorumIfItWasReplacedWhileItRan() throws IOException {
+        createStore("own");
+        members.put(3, members.remove(2));
+        stopMember(0);
+        stopMember(1);
+        addresses = addresses.substring(0, addresses.lastIndexOf(',') + 1) + MemberAddress.allocateLocalAddresses(1);
+        startMembers(0, 1);
+        members.put(
+                2, new MetadataMember(MemberConfiguration.createLocal(addresses, 2, directory.resolve("replacement"))));
+        awaitWaitReason(3, "if this member was replaced, stop it for good");
+        members.remove(3).close();
+        awaitQuorum();
+        assertThat(listJobs(2)).containsExactly("own");
+    }
+
+    @Test
+    void deletesNoFileOfAnotherProgram() throws IOException {
+        addresses = MemberAddress.allocateLocalAddresses(1);
+        Path root = configureMember(0).dataDirectory();
+        List<Path> files = new ArrayList<>();
+        for (String name : List.of("previous", "backup", "deleted", "damaged")) {
+            files.add(
+                    Files.createFile(Files.createDirectories(root.resolve(name)).resolve("notes.txt")));
+        }
+        assertThatThrownBy(() -> startMembers(0)).hasMessageContaining("previous was not created by Skyshard");
+        Files.delete(files.removeFirst());
+        startMembers(0);
+        awaitQuorum();
+        createEntry(0, "/jobs/first");
+        writeBackup();
+        assertThat(files).allMatch(Files::exists);
+    }
+}
