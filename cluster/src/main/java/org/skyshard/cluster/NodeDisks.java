@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
+import org.skyshard.cluster.node.DirectoryIdentity;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
@@ -26,12 +27,13 @@ final class NodeDisks implements Subscription {
 
     private final List<DataDirectory> directories = new ArrayList<>();
     private final Deque<Subscription> resources = new ArrayDeque<>();
+    private final DirectoryIdentity identity;
     private int configuredCount = 1;
 
     /** An extra directory that cannot be used is left out, so that a worker with a failed disk starts. */
     NodeDisks(NodeConfiguration configuration) {
         try {
-            addDirectory(configuration.dataDirectory());
+            identity = addDirectory(configuration.dataDirectory(), configuration.role(), configuration.id());
             if (configuration.role() == NodeRole.WORKER) {
                 Splitter.on(',')
                         .trimResults()
@@ -48,6 +50,11 @@ final class NodeDisks implements Subscription {
             close();
             throw failure;
         }
+    }
+
+    /** Returns the identity of the main directory. */
+    DirectoryIdentity getIdentity() {
+        return identity;
     }
 
     List<DataDirectory> getDirectories() {
@@ -91,7 +98,7 @@ final class NodeDisks implements Subscription {
             return;
         }
         try {
-            addDirectory(parent.resolve(nodeId));
+            addDirectory(parent.resolve(nodeId), NodeRole.WORKER, nodeId);
         } catch (SkyshardException failure) {
             if (failure.getCode() == ErrorCode.CONFLICT) {
                 throw failure;
@@ -100,8 +107,11 @@ final class NodeDisks implements Subscription {
         }
     }
 
-    private void addDirectory(Path path) {
+    private DirectoryIdentity addDirectory(Path path, NodeRole role, String nodeId) {
+        DirectoryIdentity.checkForeignFiles(path);
         resources.push(DirectoryLock.lockDirectory(path));
+        DirectoryIdentity claimed = DirectoryIdentity.claimDirectory(path, role, nodeId);
         directories.add(new DataDirectory(path).prepareDirectories());
+        return claimed;
     }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +102,17 @@ class ClusterLifecycleTest {
             runOnCluster("cluster", "start", "--workers=2");
             assertThat(fetchRows(cluster)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void deletesOnlyItsOwnLibraries() throws IOException {
+        Path userFile = Files.createFile(
+                Files.createDirectories(directory.resolve("lib/incomplete")).resolve("analysis.py"));
+        Path oldSnapshot = Files.createDirectories(directory.resolve("lib/0123456789abcdef"));
+        Files.createFile(oldSnapshot.resolve("skyshard-cli-0.1.0.jar"));
+        ProcessCluster.startCluster(directory, 1, 1, 1, Map.of()).close();
+        assertThat(userFile).exists();
+        assertThat(oldSnapshot).doesNotExist();
     }
 
     @Test

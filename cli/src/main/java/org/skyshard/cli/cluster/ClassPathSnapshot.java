@@ -9,13 +9,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.file.LocalFileStore;
 
 /** Copies this process's jars into a cluster's directory, because a JVM fails when a rebuild replaces a jar that it uses. */
 final class ClassPathSnapshot {
+    private static final String INCOMPLETE_SUFFIX = ".incomplete";
+    private static final Pattern SNAPSHOT_NAME =
+            Pattern.compile("[0-9a-f]{16}(" + Pattern.quote(INCOMPLETE_SUFFIX) + ")?");
+
     private ClassPathSnapshot() {}
+
+    /** Deletes the snapshots in {@code libraryRoot}, which may also hold the user's own files. */
+    static void deleteSnapshots(Path libraryRoot) throws IOException {
+        for (File directory : listFiles(libraryRoot.toFile())) {
+            if (SNAPSHOT_NAME.matcher(directory.getName()).matches()
+                    && listFiles(directory).stream()
+                            .anyMatch(jar -> jar.getName().matches("skyshard-.*\\.jar|zookeeper-.*\\.jar"))) {
+                LocalFileStore.deleteTree(directory.toPath());
+            }
+        }
+    }
+
+    private static List<File> listFiles(File directory) {
+        File[] files = directory.listFiles();
+        return files == null ? List.of() : List.of(files);
+    }
 
     /** Returns a class path whose jars are in a subdirectory of {@code libraryRoot} that is specific to this build. */
     static String createSnapshot(Path libraryRoot) throws IOException {
@@ -33,7 +54,7 @@ final class ClassPathSnapshot {
                 .hashString(build, StandardCharsets.UTF_8)
                 .toString());
         if (!Files.exists(snapshot)) {
-            Path incomplete = libraryRoot.resolve("incomplete");
+            Path incomplete = libraryRoot.resolve(snapshot.getFileName() + INCOMPLETE_SUFFIX);
             LocalFileStore.deleteTree(incomplete);
             Files.createDirectories(incomplete);
             for (File jar : jars) {

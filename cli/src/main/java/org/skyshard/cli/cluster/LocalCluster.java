@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
@@ -69,7 +68,7 @@ public final class LocalCluster {
             downNodes.forEach(LocalCluster::checkHttpPort);
             layout.writeLayout(directory);
             if (wasDown) {
-                LocalFileStore.deleteTree(directory.resolve("lib"));
+                ClassPathSnapshot.deleteSnapshots(directory.resolve("lib"));
             }
             String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
             Map<LocalNode, Process> processes = new LinkedHashMap<>();

@@ -46,6 +46,8 @@ final class NodeProcess {
         }));
         components.push(HeapWatchdog.startWatchdog());
         starter.startNode(components::push);
+        // It is closed first, because the other components end their threads.
+        components.push(LibraryThreadWatchdog.startWatchdog());
         if (options.readyFile != null) {
             Files.write(options.readyFile, new byte[0]);
         }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.node.DirectoryIdentity;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.security.NodeCredentials;
@@ -17,7 +18,8 @@ final class ServingNodeOptions {
     @Option(
             names = "--id",
             paramLabel = "ID",
-            description = "A unique, stable name (default: the advertised host and the name of --dir).")
+            description =
+                    "A unique, stable name (default: the one that a worker's --dir has, or else the advertised host and the name of --dir).")
     @Nullable
     String id;
 
@@ -63,8 +65,9 @@ final class ServingNodeOptions {
             settings.putIfAbsent("http.url", NodeUrls.formatUrl(new Settings(settings), host, httpPort));
         }
         Path directory = options.directory.toAbsolutePath().normalize();
+        String defaultId = (host + "-" + directory.getFileName()).replaceAll("[^A-Za-z0-9._-]", "_");
         return new NodeConfiguration(
-                id != null ? id : (host + "-" + directory.getFileName()).replaceAll("[^A-Za-z0-9._-]", "_"),
+                id != null ? id : DirectoryIdentity.findWorkerId(directory).orElse(defaultId),
                 role,
                 directory,
                 options.bindHost,

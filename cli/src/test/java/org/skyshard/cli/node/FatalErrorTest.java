@@ -3,14 +3,24 @@ package org.skyshard.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.metadata.MemberConfiguration;
+import org.skyshard.cluster.metadata.MetadataMember;
+import org.skyshard.cluster.node.NodeRole;
 
 class FatalErrorTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -62,6 +72,37 @@ class FatalErrorTest {
         assertThat(exitStatus).isNotDone();
         handler.uncaughtException(Thread.currentThread(), new OutOfMemoryError("injected"));
         assertThat(exitStatus).isCompletedWithValue(FatalErrorHandler.EXIT_STATUS);
+    }
+
+    @Test
+    void exitsIfErrorEndsZooKeeperThread(@TempDir Path directory) throws IOException {
+        try (MetadataMember member = new MetadataMember(
+                MemberConfiguration.createLocal(MemberAddress.allocateLocalAddresses(1), 0, directory))) {
+            assertThat(Concurrency.waitUntil(member::isServing, TIMEOUT)).isTrue();
+            assertThat(Thread.getDefaultUncaughtExceptionHandler()).isSameAs(handler);
+            Thread thread = Thread.getAllStackTraces().keySet().stream()
+                    .filter(candidate -> candidate.getName().startsWith("NIOServerCxnFactory.AcceptThread"))
+                    .findFirst()
+                    .orElseThrow();
+            new LibraryThreadWatchdog().checkThreads(List.of(thread));
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, new IllegalStateException("injected"));
+            assertThat(exitStatus).isNotDone();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, new NoClassDefFoundError("injected"));
+            assertThat(exitStatus).isCompletedWithValue(FatalErrorHandler.EXIT_STATUS);
+        }
+        assertThat(JvmOptions.createOptions(NodeRole.METADATA, 1, 1 << 28)).contains("-XX:+ExitOnOutOfMemoryError");
+    }
+
+    @Test
+    void reportsEndOfEventLoop() throws InterruptedException {
+        Semaphore end = new Semaphore(0);
+        Thread eventLoop =
+                Thread.ofPlatform().name("grpc-default-worker-ELG-1-1").start(end::acquireUninterruptibly);
+        LibraryThreadWatchdog watchdog = new LibraryThreadWatchdog();
+        watchdog.checkThreads(List.of(eventLoop));
+        end.release();
+        eventLoop.join();
+        assertThatThrownBy(() -> watchdog.checkThreads(List.of())).hasMessageContaining("ELG-1-1 has ended");
     }
 
     @Test

@@ -8,6 +8,15 @@ public final class EssentialThreadError extends Error {
         super(cause);
     }
 
+    /** Reports the end of an essential thread whose library has caught {@code failure}. */
+    public static void reportLoss(Throwable failure) {
+        Thread thread = Thread.currentThread();
+        // With an exhausted heap, the wrapper could not be allocated.
+        thread.getThreadGroup()
+                .uncaughtException(
+                        thread, failure instanceof OutOfMemoryError ? failure : new EssentialThreadError(failure));
+    }
+
     /** Runs the whole body of a thread, and wraps whatever it throws. */
     public static void runEssential(Runnable body) {
         try {

@@ -2,6 +2,7 @@ package org.skyshard.cluster.metadata;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
 
@@ -52,4 +53,12 @@ public interface MetadataStore {
      * @throws CommitConflictException if another session owns the path
      */
     Subscription createEphemeral(String path, byte[] data);
+
+    /**
+     * Keeps an ephemeral child in {@code directory} until the result is closed, and acts as a write barrier. The callers of one client
+     * may share the child. It is created again after a session expiry, and a failed deletion is repeated.
+     */
+    default Subscription holdEphemeralChild(String directory) {
+        return createEphemeral(directory + "/" + UUID.randomUUID(), new byte[0]);
+    }
 }

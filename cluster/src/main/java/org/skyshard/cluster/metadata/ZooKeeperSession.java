@@ -32,6 +32,10 @@ final class ZooKeeperSession implements AutoCloseable {
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_REQUEST_THREADS = 64;
 
+    static {
+        ZooKeeperProperties.setSystemProperties();
+    }
+
     @FunctionalInterface
     interface Request<T> {
         T send(ZooKeeper client) throws KeeperException, InterruptedException;
@@ -53,6 +57,9 @@ final class ZooKeeperSession implements AutoCloseable {
         selector = new MemberSelector(MemberAddress.parseAddresses(addresses), credentials);
         ZKClientConfig configuration = new ZKClientConfig();
         configuration.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        // The client drops its connection at a larger reply, such as the list of a large directory.
+        configuration.setProperty(
+                ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(ZooKeeperProperties.MAX_RECORD_BYTES));
         if (credentials != null) {
             configuration.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
             configuration.setProperty(
@@ -110,8 +117,20 @@ final class ZooKeeperSession implements AutoCloseable {
             } catch (InterruptedException interruption) {
                 throw Concurrency.restoreInterrupt(interruption);
             } catch (KeeperException failure) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw createUnavailableException(failure);
+                boolean isLate = System.nanoTime() - deadlineNanos > 0;
+                switch (failure.code()) {
+                    case CONNECTIONLOSS, SESSIONEXPIRED, SESSIONMOVED, OPERATIONTIMEOUT, REQUESTTIMEOUT -> {
+                        if (isLate) {
+                            throw createUnavailableException(failure);
+                        }
+                    }
+                    // Another client changed the entry between two steps of the request.
+                    case NONODE, NODEEXISTS -> {
+                        if (isLate) {
+                            throw createRejectionException(ErrorCode.UNAVAILABLE, failure);
+                        }
+                    }
+                    default -> throw createRejectionException(ErrorCode.INTERNAL, failure);
                 }
                 Concurrency.sleepFor(Duration.ofMillis(50));
             }
@@ -132,6 +151,10 @@ final class ZooKeeperSession implements AutoCloseable {
         } catch (Exception failure) {
             throw createUnavailableException(failure);
         }
+    }
+
+    private static SkyshardException createRejectionException(ErrorCode code, KeeperException cause) {
+        return new SkyshardException(code, "the metadata store rejected a request: " + cause.getMessage(), cause);
     }
 
     private SkyshardException createUnavailableException(@Nullable Exception cause) {

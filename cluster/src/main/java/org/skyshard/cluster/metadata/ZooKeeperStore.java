@@ -46,6 +46,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     private final ZooKeeperSession session;
     private final List<Runnable> connectionListeners = new CopyOnWriteArrayList<>();
     private final List<SubtreeWatch> watches = new CopyOnWriteArrayList<>();
+    private final SharedEphemerals sharedEphemerals = new SharedEphemerals(this);
 
     /** Starts connecting in the background to the comma-separated {@code host:port} addresses. */
     public ZooKeeperStore(String addresses, Duration sessionTimeout, @Nullable NodeCredentials credentials) {
@@ -206,10 +207,16 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         };
     }
 
+    @Override
+    public Subscription holdEphemeralChild(String directory) {
+        return sharedEphemerals.holdChild(directory);
+    }
+
     /** Ends the session, which deletes its ephemeral entries at once. */
     @Override
     public void close() {
         watches.forEach(SubtreeWatch::close);
+        sharedEphemerals.close();
         session.close();
     }
 
@@ -240,6 +247,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         LOG.info("metadata connection is {}", state);
         if (state.isConnected()) {
             watches.forEach(SubtreeWatch::requestRegistration);
+            sharedEphemerals.reportConnection();
         }
         connectionListeners.forEach(Runnable::run);
     }

@@ -7,15 +7,18 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation.Check;
@@ -55,6 +58,81 @@ class ZooKeeperStoreTest {
         assertThat(store.getValue("/absent")).isEmpty();
         assertThatThrownBy(() -> store.commit(new Create("/large", new byte[1 << 20])))
                 .hasMessageContaining("exceeds the limit");
+    }
+
+    /** The transaction that ends this session has 3 MB; ZooKeeper reads 2 MB by default. */
+    @Test
+    void opensStoreAfterSessionWithManyEphemeralEntries() throws IOException {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        for (int index = 0; index < 30; index++) {
+            store.createEphemeral("/pins/" + "p".repeat(100_000) + index, DATA);
+        }
+        cluster.stopNode("coordinator-0");
+        cluster.stopMetadata();
+        cluster.startMetadata();
+        assertThat(cluster.startNode("coordinator-0").getMetadataStore().listChildren("/pins"))
+                .isEmpty();
+    }
+
+    @Test
+    void listsDirectoryOfOverOneMebibyte() {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        for (int index = 0; index < 20; index++) {
+            store.commit(new Create("/jobs/" + "j".repeat(100_000) + index, DATA));
+        }
+        assertThat(store.listChildren("/jobs")).hasSize(20);
+    }
+
+    @Test
+    void sharesEphemeralChildAndBoundsTheirPaths() {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        List<Subscription> holders = IntStream.range(0, 3)
+                .mapToObj(_ -> store.holdEphemeralChild("/pins/a"))
+                .toList();
+        holders.get(0).close();
+        holders.get(0).close();
+        holders.get(1).close();
+        assertThat(store.listChildren("/pins/a")).hasSize(1);
+        holders.get(2).close();
+        assertThat(store.listChildren("/pins/a")).isEmpty();
+
+        String prefix = "/pins/" + "p".repeat(SharedEphemerals.MAX_PATH_CHARACTERS / 32);
+        List<Subscription> largeHolders = IntStream.range(0, 31)
+                .mapToObj(index -> store.holdEphemeralChild(prefix + index))
+                .toList();
+        assertThatThrownBy(() -> store.holdEphemeralChild(prefix))
+                .hasMessageContaining("already pin 31 different results");
+        largeHolders.getFirst().close();
+        store.holdEphemeralChild(prefix).close();
+    }
+
+    @Test
+    void restoresHeldChildAfterSessionExpiry() throws IOException {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        store.createEphemeral("/session", DATA);
+        Subscription held = store.holdEphemeralChild("/pins/held");
+        Subscription released = store.holdEphemeralChild("/pins/released");
+        cluster.stopMetadata();
+        // This waits for a connection for longer than the session lasts.
+        released.close();
+        assertThatThrownBy(store::awaitWriteBarrier).hasMessageContaining("no metadata quorum");
+        cluster.startMetadata();
+        await().atMost(Duration.ofSeconds(30))
+                .ignoreExceptions()
+                .until(() -> store.getValue("/session").isEmpty());
+        await().untilAsserted(() -> assertThat(store.listChildren("/pins/held")).hasSize(1));
+        assertThat(store.listChildren("/pins/released")).isEmpty();
+        held.close();
+        assertThat(store.listChildren("/pins/held")).isEmpty();
+    }
+
+    @Test
+    void namesRejectionInsteadOfMissingQuorum() {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        store.createEphemeral("/session", DATA);
+        assertThatThrownBy(() -> store.createEphemeral("/session/child", DATA))
+                .hasMessageContaining("rejected a request")
+                .hasMessageContaining("NoChildrenForEphemerals");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job.store;
 
-import java.util.UUID;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -23,9 +22,9 @@ public record ResultPins(MetadataStore metadata) {
         return getDirectoryPath(jobId) + "/" + readerId;
     }
 
-    /** Adds a pin that lasts until it is closed, or until this coordinator's session expires. */
+    /** Adds a pin that lasts until it is closed, or until this coordinator stops. */
     public Subscription addEphemeralPin(String jobId) {
-        return metadata.createEphemeral(getPinPath(jobId, UUID.randomUUID().toString()), new byte[0]);
+        return metadata.holdEphemeralChild(getDirectoryPath(jobId));
     }
 
     /** Returns false if the result is pinned. Call it only for a job that is deleted. */

@@ -1,0 +1,124 @@
+package org.skyshard.cluster.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The coordinator or worker that uses a data directory, stored in it as one line with a checksum.
+ *
+ * @param directoryId random, so that it tells a restart from another node with the same {@code nodeId}
+ */
+public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId) {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryIdentity.class);
+    private static final String FILE_NAME = "skyshard-node";
+
+    /** A node deletes whatever it does not know in these. */
+    private static final List<String> OWNED_SUBDIRECTORIES = List.of("tmp", "partials", "http/uploads");
+
+    /** Refuses a directory that no node has used, if a node would delete files in it. It must precede the directory's lock. */
+    public static void checkForeignFiles(Path directory) {
+        // The directories of earlier versions have no identity.
+        boolean isUsed = Files.exists(directory.resolve(FILE_NAME))
+                || Files.exists(directory.resolve("files/releases"))
+                || (Files.isRegularFile(directory.resolve("lock")) && Files.isDirectory(directory.resolve("files")));
+        for (String name : OWNED_SUBDIRECTORIES) {
+            if (!isUsed && containsFile(directory.resolve(name))) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        directory.resolve(name)
+                                + " has files that Skyshard did not create, and a node would delete them;"
+                                + " move them, or choose another --dir");
+            }
+        }
+    }
+
+    /** Returns the ID of the worker whose replicas {@code directory} holds. */
+    public static Optional<String> findWorkerId(Path directory) {
+        return readIdentity(directory)
+                .filter(identity -> identity.role() == NodeRole.WORKER && containsFile(directory.resolve("files")))
+                .map(DirectoryIdentity::nodeId);
+    }
+
+    /** Returns the identity of a locked directory, storing a new one at its first use. Refuses another worker's directory. */
+    public static DirectoryIdentity claimDirectory(Path directory, NodeRole role, String nodeId) {
+        Optional<DirectoryIdentity> stored = readIdentity(directory)
+                .filter(identity -> identity.role() == role && identity.nodeId().equals(nodeId));
+        if (stored.isPresent()) {
+            return stored.get();
+        }
+        Path file = directory.resolve(FILE_NAME);
+        findWorkerId(directory).ifPresent(workerId -> {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    directory + " holds the replicas of worker " + workerId + ", but this node is "
+                            + role.getLowerCaseName() + " " + nodeId + "; correct --dir or --id, or delete " + file
+                            + " to give the directory to this node");
+        });
+        DirectoryIdentity identity =
+                new DirectoryIdentity(role, nodeId, UUID.randomUUID().toString());
+        try {
+            Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
+            Files.writeString(temporaryFile, identity.formatLine(), ISO_8859_1);
+            LocalFileStore.syncPath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            LocalFileStore.syncPath(directory);
+        } catch (IOException failure) {
+            if (!LocalFileStore.isDiskFull(failure)) {
+                throw LocalFileStore.convertFailure(file.toString(), failure);
+            }
+            LOG.warn("cannot write {} until the next start: {}", file, failure.toString());
+        }
+        return identity;
+    }
+
+    /** Returns nothing for a damaged file, which is then replaced. */
+    private static Optional<DirectoryIdentity> readIdentity(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        try {
+            String line = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+            List<String> fields = Splitter.on(' ').splitToList(line);
+            return Stream.of(NodeRole.values())
+                    .filter(_ -> fields.size() == 4)
+                    .map(role -> new DirectoryIdentity(role, fields.get(1), fields.get(2)))
+                    .filter(identity -> identity.formatLine().equals(line))
+                    .findFirst();
+        } catch (IOException failure) {
+            throw LocalFileStore.convertFailure(file.toString(), failure);
+        }
+    }
+
+    private static boolean containsFile(Path path) {
+        if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            return false;
+        }
+        try (Stream<Path> paths = Files.walk(path)) {
+            return paths.anyMatch(entry -> !Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
+        } catch (IOException failure) {
+            throw LocalFileStore.convertFailure(path.toString(), failure);
+        } catch (UncheckedIOException failure) {
+            throw SkyshardException.classify(failure);
+        }
+    }
+
+    private String formatLine() {
+        String fields = role.getLowerCaseName() + " " + nodeId + " " + directoryId;
+        return fields + " " + Hashing.crc32c().hashString(fields, ISO_8859_1) + "\n";
+    }
+}
