@@ -115,6 +115,8 @@ public class ClusterRuntime implements AutoCloseable {
             server.addDiskBoundService(new FileService(files, services.fetcher()));
             server.addService(new CounterService(counters));
             registerGauges(files);
+            // A worker starts to store replicas under its ID before it registers.
+            retryUntilAvailable(this::awaitFreeId);
             startReleaseComponents();
         } catch (RuntimeException failure) {
             close();
@@ -127,7 +129,8 @@ public class ClusterRuntime implements AutoCloseable {
         if (reconciler != null) {
             reconciler.awaitFirstPass(INITIAL_REPAIR_TIMEOUT);
         }
-        NodeRegistration created = retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode()));
+        NodeRegistration created =
+                retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode(), awaitFreeId()));
         registration = created;
         if (configuration.role() == NodeRole.WORKER) {
             disks.startWatchdogs(configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), created::setSuspended);
@@ -234,6 +237,17 @@ public class ClusterRuntime implements AutoCloseable {
                 Concurrency.sleepFor(Duration.ofMillis(200));
             }
         }
+    }
+
+    /** Returns the ID of the data directory once no other node is registered under this node's ID. */
+    private String awaitFreeId() {
+        String directoryId = disks.getIdentity().directoryId();
+        NodeRegistration.awaitFreeId(
+                metadata,
+                getLocalNode(),
+                directoryId,
+                configuration.settings().getValue(NodeSettings.METADATA_SESSION_TIMEOUT));
+        return directoryId;
     }
 
     private Membership createMembership() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
-import org.skyshard.cluster.node.DirectoryIdentity;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;

@@ -51,7 +51,7 @@ final class HttpListener implements AutoCloseable {
             http.addCustomizer(new SecureRequestCustomizer(false));
         }
         int selectorCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-        connector = new ServerConnector(
+        connector = new FailStopConnector(
                 server, 1, selectorCount, AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
         connector.setHost(options.host());
         connector.setPort(options.port());

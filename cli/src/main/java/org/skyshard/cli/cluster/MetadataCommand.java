@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.skyshard.cluster.concurrent.Concurrency;
-import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberClient;
 import org.skyshard.cluster.metadata.MemberStorage;
@@ -89,9 +88,7 @@ public final class MetadataCommand {
             try (OutputStream output = Files.newOutputStream(temporaryFile)) {
                 client.writeBackup(output);
             }
-            LocalFileStore.syncPath(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            LocalFileStore.syncPath(file.toAbsolutePath().resolveSibling("."));
+            DurableFiles.replaceFile(temporaryFile, file);
             System.out.println("Wrote " + Files.size(file) + " bytes to " + file + ".");
         } finally {
             Files.deleteIfExists(temporaryFile);

@@ -37,8 +37,12 @@ public record NodeInfo(
     }
 
     public static NodeInfo parseBytes(byte[] bytes) {
+        return fromMessage(parseMessage(bytes));
+    }
+
+    public static NodeMessage parseMessage(byte[] bytes) {
         try {
-            return fromMessage(NodeMessage.parseFrom(bytes));
+            return NodeMessage.parseFrom(bytes);
         } catch (InvalidProtocolBufferException failure) {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "malformed node registration", failure);
         }

@@ -2,6 +2,7 @@ package org.skyshard.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
+import static org.skyshard.cluster.file.DurableFiles.TEMPORARY_SUFFIX;
 import static org.skyshard.cluster.metadata.StoreImage.VERSION_DIRECTORY;
 
 import com.google.common.primitives.Longs;
@@ -10,13 +11,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.proto.MemberState;
 import org.slf4j.Logger;
@@ -40,7 +41,6 @@ final class DataDirectoryRecovery {
             .build();
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectoryRecovery.class);
-    private static final String TEMPORARY_SUFFIX = ".tmp";
 
     private DataDirectoryRecovery() {}
 
@@ -105,9 +105,7 @@ final class DataDirectoryRecovery {
     }
 
     static void writeNumber(Path file, long value) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-        Files.writeString(temporaryFile, Long.toString(value));
-        replaceDurably(temporaryFile, file);
+        DurableFiles.writeString(file, Long.toString(value));
     }
 
     /** The transactions stay in a log instead of a new snapshot, because a leader may truncate the uncommitted ones. */
@@ -124,7 +122,7 @@ final class DataDirectoryRecovery {
                     logName = Util.makeLogName(TransactionLogCursor.copyTransactions(
                             versionDirectory, snapshotZxid, image.getLastZxid(), output));
                 }
-                replaceDurably(temporaryFile, versionDirectory.resolve(logName));
+                DurableFiles.replaceFile(temporaryFile, versionDirectory.resolve(logName));
                 keptNames.add(logName);
             }
         }
@@ -155,11 +153,5 @@ final class DataDirectoryRecovery {
             writeNumber(acceptedFile, epoch);
         }
         return epoch;
-    }
-
-    private static void replaceDurably(Path temporaryFile, Path file) throws IOException {
-        LocalFileStore.syncPath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        LocalFileStore.syncPath(file.resolveSibling("."));
     }
 }

@@ -10,9 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -294,8 +292,7 @@ public final class MetadataMember implements AutoCloseable {
     }
 
     private final class ControlService extends MemberServiceGrpc.MemberServiceImplBase {
-        /** See {@link QuorumFlags}. There is one for each publish or drop. */
-        private final Set<Long> setFlagIds = ConcurrentHashMap.newKeySet();
+        private final MemberFlags flags = new MemberFlags();
 
         @Override
         public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
@@ -316,14 +313,9 @@ public final class MetadataMember implements AutoCloseable {
 
         @Override
         public void updateFlag(FlagRequest request, StreamObserver<FlagState> observer) {
-            if (request.getSet()) {
-                setFlagIds.add(request.getId());
-            }
             RpcErrors.sendResponse(
                     observer,
-                    () -> FlagState.newBuilder()
-                            .setSet(setFlagIds.contains(request.getId()))
-                            .setIncarnation(incarnation)
+                    () -> flags.updateFlag(request)
                             .setMemberCount(configuration.members().size())
                             .build());
         }

@@ -3,42 +3,88 @@ package org.skyshard.cluster.registry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.proto.NodeMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 /**
  * Keeps a node's ephemeral entry {@code /nodes/ID} present across session expiries.
  *
- * <p>A new process replaces its predecessor's entry, so a restart does not wait for the old session to expire. Later
- * it replaces only its own, so two live processes with one ID do not displace each other in a loop.
+ * <p>A new process replaces the entry of its predecessor in the same data directory, so a restart does not wait for the old
+ * session to expire. Later it replaces only its own, so two live processes with one ID do not displace each other in a loop.
  */
 public final class NodeRegistration implements Subscription {
     static final String NODES_PATH = "/nodes";
 
+    /** An entry outlives its process by one session timeout and a few ticks. */
+    private static final int EXPIRY_TIMEOUT_COUNT = 3;
+
     private final ZooKeeperStore store;
     private final NodeInfo node;
+    private final byte[] entryData;
     private final BackgroundTask renewal;
     private final Subscription watch;
     private volatile Subscription entry;
     private volatile boolean suspended;
 
     /** Returns once the node is registered. */
-    public NodeRegistration(ZooKeeperStore store, NodeInfo node) {
+    public NodeRegistration(ZooKeeperStore store, NodeInfo node, String directoryId) {
         this.store = store;
         this.node = node;
+        entryData =
+                node.toMessage().toBuilder().setDirectoryId(directoryId).build().toByteArray();
         if (node.role() == NodeRole.WORKER) {
             KnownWorkers.recordWorker(store, node);
         }
-        entry = store.createEphemeral(getPath(node.id()), node.toMessage().toByteArray(), _ -> true);
+        entry = store.createEphemeral(getPath(node.id()), entryData, data -> isPredecessor(data, node, directoryId));
         renewal = new BackgroundTask("registration", Duration.ofSeconds(30), this::renewEntry);
         watch = store.watchSubtree(getPath(node.id()), _ -> renewal.requestRun());
         renewal.start();
         renewal.requestRun();
+    }
+
+    /**
+     * Waits until an entry that has the node's ID, but another data directory, has expired, as after a lost disk. Fails with
+     * CONFLICT if its process is alive.
+     */
+    public static void awaitFreeId(ZooKeeperStore store, NodeInfo node, String directoryId, Duration sessionTimeout) {
+        // An election renews every session.
+        AtomicLong startNanos = new AtomicLong(System.nanoTime());
+        try (Subscription _ = store.addConnectionListener(() -> startNanos.set(System.nanoTime()))) {
+            while (true) {
+                Optional<NodeInfo> other = store.getValue(getPath(node.id()))
+                        .filter(value -> !isPredecessor(value.data(), node, directoryId))
+                        .map(value -> NodeInfo.parseBytes(value.data()));
+                if (other.isEmpty()) {
+                    return;
+                }
+                if (System.nanoTime() - startNanos.get() > EXPIRY_TIMEOUT_COUNT * sessionTimeout.toNanos()) {
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT,
+                            "node ID " + node.id() + " belongs to a running "
+                                    + other.get().role().getLowerCaseName() + " at "
+                                    + other.get().getAddress()
+                                    + " with another data directory; give this node its own --id");
+                }
+                Concurrency.sleepFor(Duration.ofMillis(100));
+            }
+        }
+    }
+
+    private static boolean isPredecessor(byte[] entryData, NodeInfo node, String directoryId) {
+        NodeMessage entry = NodeInfo.parseMessage(entryData);
+        return entry.getDirectoryId().isEmpty()
+                ? entry.getRole().equals(node.role().name())
+                : entry.getDirectoryId().equals(directoryId);
     }
 
     /** Returns the IDs of all registered nodes with one request. */
@@ -77,7 +123,7 @@ public final class NodeRegistration implements Subscription {
         if (!suspended) {
             entry = store.createEphemeral(
                     getPath(node.id()),
-                    node.toMessage().toByteArray(),
+                    entryData,
                     data -> NodeInfo.parseBytes(data).incarnation() == node.incarnation());
         } else if (readNode(store, node.id()).filter(node::equals).isPresent()) {
             store.commit(new MetadataOperation.Delete(getPath(node.id()), MetadataOperation.ANY_VERSION));

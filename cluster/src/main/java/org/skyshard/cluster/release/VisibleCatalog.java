@@ -1,8 +1,9 @@
 package org.skyshard.cluster.release;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.QuorumFlags;
 import org.skyshard.cluster.proto.CatalogRecord;
@@ -11,10 +12,16 @@ import org.skyshard.cluster.proto.QuorumFlag;
 /** The catalog that queries see: the cached one, with its pending switch applied if that has taken effect. Thread-safe. */
 final class VisibleCatalog {
     private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final int MAX_FLAG_COUNT = 1024;
 
     private final CatalogLease lease;
     private final QuorumFlags flags;
-    private final Set<Long> setFlagIds = ConcurrentHashMap.newKeySet();
+
+    /** Switches happen one at a time, so only a recent one can be pending in a snapshot. */
+    private final Set<Long> setFlagIds = Collections.newSetFromMap(Caffeine.newBuilder()
+            .maximumSize(MAX_FLAG_COUNT)
+            .<Long, Boolean>build()
+            .asMap());
 
     VisibleCatalog(CatalogLease lease, QuorumFlags flags) {
         this.lease = lease;

@@ -103,7 +103,7 @@ final class WorkerFleet implements AutoCloseable {
         Concurrency.waitUntil(metadata::isConnected, Duration.ofMinutes(1));
         return new Worker(
                 server,
-                new NodeRegistration(metadata, node),
+                new NodeRegistration(metadata, node, node.id()),
                 timer.scheduleWithFixedDelay(tasks::advanceScans, firstTickMillis, tickMillis, TimeUnit.MILLISECONDS));
     }
 

@@ -1,4 +1,4 @@
-package org.skyshard.cluster.node;
+package org.skyshard.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -9,12 +9,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -74,11 +75,7 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
         DirectoryIdentity identity =
                 new DirectoryIdentity(role, nodeId, UUID.randomUUID().toString());
         try {
-            Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
-            Files.writeString(temporaryFile, identity.formatLine(), ISO_8859_1);
-            LocalFileStore.syncPath(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            LocalFileStore.syncPath(directory);
+            DurableFiles.writeString(file, identity.formatLine());
         } catch (IOException failure) {
             if (!LocalFileStore.isDiskFull(failure)) {
                 throw LocalFileStore.convertFailure(file.toString(), failure);

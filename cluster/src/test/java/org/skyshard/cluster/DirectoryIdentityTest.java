@@ -1,4 +1,4 @@
-package org.skyshard.cluster.node;
+package org.skyshard.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
 
 class DirectoryIdentityTest {
     @TempDir
@@ -67,6 +72,45 @@ class DirectoryIdentityTest {
             assertThat(leftover).doesNotExist();
             assertThat(DirectoryIdentity.findWorkerId(directory.resolve("worker-0")))
                     .contains("worker-0");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WORKER", "COORDINATOR"})
+    void refusesTheIdOfARunningNode(NodeRole role) {
+        ClusterRuntime worker = cluster.startNode("worker-0");
+        NodeConfiguration duplicate = NodeConfiguration.createLocal(
+                "worker-0",
+                role,
+                directory.resolve("duplicate"),
+                cluster.getMetadataAddresses(),
+                worker.getConfiguration().settings());
+        assertThatThrownBy(() -> {
+                    try (ClusterRuntime runtime = new ClusterRuntime(duplicate)) {
+                        runtime.registerNode();
+                    }
+                })
+                .hasMessageContaining("node ID worker-0 belongs to a running worker at "
+                        + worker.getLocalNode().getAddress());
+        assertThat(cluster.startNode("coordinator-0").getMembership().getWorkers())
+                .containsExactly(worker.getLocalNode());
+    }
+
+    /** The other session stays alive, like that of a killed process until it expires. */
+    @Test
+    void replacesEntryOfItsPredecessorAtOnce() {
+        ClusterRuntime worker = cluster.startNode("worker-0");
+        byte[] entry = worker.getMetadataStore()
+                .getValue("/nodes/worker-0")
+                .orElseThrow()
+                .data();
+        cluster.stopNode("worker-0");
+        try (ZooKeeperStore store = new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(60), null)) {
+            store.createEphemeral("/nodes/worker-0", entry);
+            NodeInfo restarted = cluster.startNode("worker-0").getLocalNode();
+            assertThat(NodeInfo.parseBytes(
+                            store.getValue("/nodes/worker-0").orElseThrow().data()))
+                    .isEqualTo(restarted);
         }
     }
 

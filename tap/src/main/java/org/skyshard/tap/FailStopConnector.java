@@ -1,0 +1,32 @@
+package org.skyshard.tap;
+
+import java.util.concurrent.Executor;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.thread.Scheduler;
+import org.skyshard.cluster.concurrent.EssentialThreadError;
+
+/** Ends the node when a selector fails. Jetty would go on assigning connections to it, and never serve them. */
+final class FailStopConnector extends ServerConnector {
+    FailStopConnector(Server server, int acceptorCount, int selectorCount, ConnectionFactory... factories) {
+        super(server, acceptorCount, selectorCount, factories);
+    }
+
+    @Override
+    protected SelectorManager newSelectorManager(Executor executor, Scheduler scheduler, int selectorCount) {
+        return new ServerConnectorManager(executor, scheduler, selectorCount) {
+            @Override
+            protected ManagedSelector newSelector(int id) {
+                return new ManagedSelector(this, id) {
+                    @Override
+                    protected void onSelectFailed(Throwable failure) {
+                        EssentialThreadError.reportLoss(failure);
+                    }
+                };
+            }
+        };
+    }
+}
