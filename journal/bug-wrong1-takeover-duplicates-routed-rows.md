@@ -12,4 +12,5 @@ the reduced set, so a row that was routed to an adopted chunk and to a higher, n
 **Fix.** `PartialFetcher.openRoutedInput` derives both the copies that it reads and the copies that it drops from the task's chunks. No other input
 depends on the request's chunks: partitioned inputs and stored rows are read by unit. There is no cost.
 
-**Test.** `RoutedInputTest` reads rows with every combination of four chunks for every subset of them.
+**Tests.** `RoutedTakeoverTest` kills a coordinator and a worker during such a match; without the fix it counted 163,156 pairs instead of 162,220.
+`RoutedInputTest` reads rows with every combination of four chunks for every subset of them.
