@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.forwarding;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -48,6 +49,8 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
 
     /** A lookup's rows travel in the header, so that it is either complete or can be repeated elsewhere. */
     private static final int MAXIMUM_INLINE_ROW_COUNT = 10_000;
+
+    private static final int MAXIMUM_INLINE_BYTES = 1 << 20;
 
     private interface FrameSink {
         void acceptFrame(ResultFrame frame) throws InterruptedException;
@@ -120,8 +123,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                         .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
                         .setRowCount(result.getRowCount())
                         .setOverflow(result.isOverflow());
-                if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT) {
-                    sendFrames(result.openRows(), header::addFrames);
+                if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT && tryInlineFrames(result, header)) {
                     observer.onNext(header.build());
                     return;
                 }
@@ -133,6 +135,23 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 openResults.remove(handle);
             }
         });
+    }
+
+    /** Returns false, and adds no frame, if the rows are too wide for one message. */
+    static boolean tryInlineFrames(QueryResult result, ResultHeader.Builder header) {
+        long byteCount = 0;
+        try (BatchSource rows = result.openRows()) {
+            for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                ByteString frame = FrameCodec.encodeFrame(batch);
+                byteCount += frame.size();
+                if (byteCount > MAXIMUM_INLINE_BYTES) {
+                    header.clearFrames();
+                    return false;
+                }
+                header.addFramesBuilder().setData(frame);
+            }
+        }
+        return true;
     }
 
     @Override

@@ -11,15 +11,16 @@ import org.skyshard.planner.syntax.TableStatement;
 
 /** Recognizes CREATE TABLE and DROP TABLE without planning them. */
 public final class TableChanges {
-    /** Spares most queries a second run of the lexer. */
-    private static final Pattern KEYWORD = Pattern.compile("CREATE|DROP", Pattern.CASE_INSENSITIVE);
+    /** Spares a query a second run of the lexer, unless it starts with no word, as with a comment, and has a keyword. */
+    private static final Pattern POSSIBLE_CHANGE =
+            Pattern.compile("\\s*+(?:[^a-z].*?)?(?:CREATE|DROP)\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private TableChanges() {}
 
     /** Returns nothing for a query, and for a statement whose syntax error planning reports. */
     public static Optional<TableChange> findChange(String sql) {
         try {
-            return KEYWORD.matcher(sql).find()
+            return POSSIBLE_CHANGE.matcher(sql).lookingAt()
                     ? Optional.ofNullable(TableStatement.extractChange(new QueryText(sql)))
                     : Optional.empty();
         } catch (SqlErrors.TokenException _) {

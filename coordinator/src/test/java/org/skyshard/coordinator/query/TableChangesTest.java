@@ -1,0 +1,25 @@
+package org.skyshard.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.planner.api.TableChange;
+
+class TableChangesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"", " \n\t", "-- create\n", "/* SELECT */", "/*+ hint */ "})
+    void findsAStatementAfterSpacesAndComments(String prefix) {
+        assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))
+                .contains(new TableChange(TableChange.Kind.DROP, "t"));
+        assertThat(TableChanges.findChange(prefix + "SELECT 'drop table mydb.t'")).isEmpty();
+    }
+
+    @Test
+    void leavesSyntaxErrorsToPlanning() {
+        assertThat(TableChanges.findChange("DROP TABLE object")).isEmpty();
+        assertThat(TableChanges.findChange("DROP TABLE mydb.t /*")).isEmpty();
+        assertThat(TableChanges.findChange("-- " + "x".repeat(3_000_000))).isEmpty();
+    }
+}
