@@ -14,9 +14,11 @@ import org.skyshard.exchange.AdmissionQueue;
  * preempted, they would occupy the carriers of all lookups. Thread-safe.
  */
 final class PlanningThreads {
+    private final int threadCount;
     private final AdmissionQueue slots;
 
     PlanningThreads(int threadCount) {
+        this.threadCount = threadCount;
         slots = new AdmissionQueue(() -> threadCount, Math.max(1, threadCount / 2));
     }
 
@@ -24,13 +26,15 @@ final class PlanningThreads {
      * Waits for the user's turn and then for the result. A timeout or an interrupt interrupts the planning thread, which keeps its
      * slot until it ends.
      *
+     * @param memoryShare the fraction of the memory for planning that this statement needs; it takes as large a share of the slots
      * @param timeout zero for none; excludes the wait for a slot
      * @param disposal receives a result that the caller no longer waits for
      */
-    <T> T runPlanning(String user, Duration timeout, Supplier<T> planning, Consumer<T> disposal)
+    <T> T runPlanning(String user, double memoryShare, Duration timeout, Supplier<T> planning, Consumer<T> disposal)
             throws InterruptedException, ExecutionException, TimeoutException {
         CompletableFuture<T> result = new CompletableFuture<>();
-        AdmissionQueue.Ticket ticket = slots.enqueue(user);
+        AdmissionQueue.Ticket ticket =
+                slots.enqueueWeighted(user, Math.clamp((long) Math.ceil(memoryShare * threadCount), 1, threadCount));
         Thread thread;
         try {
             ticket.awaitAdmission();

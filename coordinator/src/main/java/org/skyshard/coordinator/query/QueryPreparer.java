@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -19,13 +20,13 @@ import org.skyshard.plan.Stage;
 import org.skyshard.planner.Planner;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.syntax.QueryText;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
 public final class QueryPreparer {
     /** A longer statement reserves memory, and is planned on its own thread. */
     static final int MAXIMUM_SHORT_TEXT_LENGTH = 4096;
 
-    /** Planning the longest statements takes about half of this. */
     private static final long HEAP_BYTES_PER_PLANNING_THREAD = 256 << 20;
 
     private final PlanningThreads planningThreads;
@@ -73,6 +74,7 @@ public final class QueryPreparer {
         try {
             return planningThreads.runPlanning(
                     request.user(),
+                    (double) estimateTokenCount(request.sql()) / (double) QueryText.MAXIMUM_TOKEN_COUNT,
                     registration.getTimeLimit(),
                     () -> planQuery(request, queryId, earlierVersions),
                     PreparedQuery::close);
@@ -81,6 +83,11 @@ public final class QueryPreparer {
         } catch (ExecutionException e) {
             throw SkyshardException.classify(e);
         }
+    }
+
+    /** Most tokens of a long statement are the values of lists and their separators. */
+    private static long estimateTokenCount(String sql) {
+        return 2L * CharMatcher.anyOf(",()").countIn(sql);
     }
 
     private PreparedQuery planQuery(QueryRequest request, String queryId, PinnedVersions earlierVersions) {

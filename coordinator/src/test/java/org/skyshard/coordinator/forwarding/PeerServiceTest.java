@@ -29,7 +29,8 @@ class PeerServiceTest {
     @Test
     void putsOnlyAResultOfFewBytesIntoItsHeader() {
         ResultHeader.Builder header = ResultHeader.newBuilder();
-        assertThat(PeerService.tryInlineFrames(createWideResult(10_000), header)).isFalse();
+        assertThat(PeerService.tryInlineFrames(createWideResult(10_000), header))
+                .isFalse();
         assertThat(header.getFramesCount()).isZero();
         assertThat(PeerService.tryInlineFrames(createWideResult(3), header)).isTrue();
         assertThat(header.getFramesCount()).isEqualTo(3);

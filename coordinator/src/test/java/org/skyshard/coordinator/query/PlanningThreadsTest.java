@@ -23,6 +23,7 @@ class PlanningThreadsTest {
         CompletableFuture<Boolean> disposed = new CompletableFuture<>();
         assertThatThrownBy(() -> threads.runPlanning(
                         "user",
+                        0,
                         Duration.ofMillis(1),
                         () -> {
                             Uninterruptibles.awaitUninterruptibly(end);
@@ -31,10 +32,10 @@ class PlanningThreadsTest {
                         disposed::complete))
                 .isInstanceOf(TimeoutException.class);
         FutureTask<Long> second =
-                new FutureTask<>(() -> threads.runPlanning("user", Duration.ZERO, end::getCount, _ -> {}));
+                new FutureTask<>(() -> threads.runPlanning("user", 0, Duration.ZERO, end::getCount, _ -> {}));
         Thread.startVirtualThread(second);
         assertThat(threads.runPlanning(
-                        "other", Duration.ZERO, () -> Thread.currentThread().isVirtual(), _ -> {}))
+                        "other", 0, Duration.ZERO, () -> Thread.currentThread().isVirtual(), _ -> {}))
                 .isFalse();
         end.countDown();
         assertThat(second.get(1, TimeUnit.MINUTES)).isZero();

@@ -13,7 +13,8 @@ class TableChangesTest {
     void findsAStatementAfterSpacesAndComments(String prefix) {
         assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))
                 .contains(new TableChange(TableChange.Kind.DROP, "t"));
-        assertThat(TableChanges.findChange(prefix + "SELECT 'drop table mydb.t'")).isEmpty();
+        assertThat(TableChanges.findChange(prefix + "SELECT 'drop table mydb.t'"))
+                .isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
 import org.apache.calcite.sql.parser.impl.Token;
 import org.apache.calcite.sql.parser.impl.TokenMgrError;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /**
@@ -36,6 +37,9 @@ import org.skyshard.common.SkyshardException;
  */
 public final class QueryText {
     private static final int MAXIMUM_NUMBER_LENGTH = 1_000;
+
+    /** The most tokens whose planning fits into about half of this process's heap. */
+    public static final long MAXIMUM_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 512;
 
     /** Ends with EOF; has no comments or trailing semicolons. */
     private final List<Token> tokens = new ArrayList<>();
@@ -136,6 +140,12 @@ public final class QueryText {
     }
 
     private void addToken(Token token) {
+        if (tokens.size() >= MAXIMUM_TOKEN_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the query exceeds the limit of " + MAXIMUM_TOKEN_COUNT
+                            + " tokens, which the coordinator's heap sets; upload long lists as a table");
+        }
         if (token.kind == DECIMAL_NUMERIC_LITERAL) {
             token.kind = APPROX_NUMERIC_LITERAL;
         }

@@ -17,19 +17,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cli.release.ReleaseClient;
-import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.JobSummary;
@@ -259,42 +256,52 @@ class JobRequestTest {
         client.deleteJob(jobId);
     }
 
-    /** Each upload takes a fifth of the coordinator's heap. */
+    /** Each upload takes nearly a quarter of the coordinator's heap. */
     @Test
     void storesAndLoadsLargeUploadsWithoutCopies() throws IOException {
         TapClient client = signIn("user");
         Path file = directory.resolve("large.csv");
         try (Writer writer = Files.newBufferedWriter(file)) {
             writer.write("id,note\n");
-            for (int index = 0; index < 150_000; index++) {
+            for (int index = 0; index < 190_000; index++) {
                 writer.write(index + "," + "x".repeat(1000) + index + "\n");
             }
         }
-        List<String> jobIds = Concurrency.mapInParallel(
-                Collections.nCopies(
-                        3, new TapQuery("SELECT COUNT(*), MAX(id) FROM TAP_UPLOAD.t", "csv").withUpload("t", file)),
-                client::submitJob);
-        for (String jobId : jobIds) {
-            client.waitForJob(jobId).checkCompleted();
-            assertThat(client.openResult(jobId).readCsvRows()).containsExactly(List.of("150000", "149999"));
-            client.deleteJob(jobId);
-        }
+        String endlessId = client.submitJob(new TapQuery(
+                        "SELECT COUNT(*) FROM TAP_UPLOAD.t, detection d, object o WHERE SIN(t.id + d.ra + o.ra) > 0.5",
+                        "csv")
+                .withUpload("t", file));
+        await().atMost(TIMEOUT).until(() -> client.getJob(endlessId).phase().equals("EXECUTING"));
+        String jobId = client.submitJob(
+                new TapQuery("SELECT COUNT(*), MAX(id) FROM TAP_UPLOAD.t", "csv").withUpload("t", file));
+        client.deleteJob(endlessId);
+        client.waitForJob(jobId).checkCompleted();
+        assertThat(client.openResult(jobId).readCsvRows()).containsExactly(List.of("190000", "189999"));
+        client.deleteJob(jobId);
     }
 
-    /** The jobs of this user share the memory for one such text at a time. */
     @Test
-    void completesJobsThatWaitForMemory() {
+    void leavesALongJobUnplannedUntilItHasMemory() {
         TapClient client = signIn("user");
-        String ids = LongStream.range(0, 100_000)
-                .mapToObj(index -> Long.toString((1L << 60) + index))
-                .collect(Collectors.joining(",               "));
-        List<String> jobIds = Stream.generate(() -> client.submitJob(
-                        new TapQuery("SELECT COUNT(*) FROM object WHERE object_id NOT IN (" + ids + ")", "csv")))
-                .limit(4)
-                .toList();
-        for (String jobId : jobIds) {
-            client.waitForJob(jobId).checkCompleted();
-            assertThat(client.openResult(jobId).readCsvRows()).containsExactly(List.of("2000"));
-        }
+        String comment = " -- " + "x".repeat(3_500_000);
+        String endlessId = client.submitJob(new TapQuery(
+                "SELECT COUNT(*) FROM detection a, detection b, object c WHERE SIN(a.ra + b.ra + c.ra) > 0.5" + comment,
+                "csv"));
+        await().atMost(TIMEOUT).until(() -> client.getJob(endlessId).phase().equals("EXECUTING"));
+        String waitingId = client.submitJob(new TapQuery("SELECT COUNT(*) FROM object" + comment, "csv"));
+        JobSummary waiting = await().atMost(TIMEOUT)
+                .until(() -> client.getJob(waitingId), job -> job.queuePosition() > 0 || job.isFinal());
+        assertThat(List.of(waiting.phase(), waiting.release())).containsExactly("QUEUED", "");
+        client.waitForJob(client.submitJob(new TapQuery("SELECT 1", "csv"))).checkCompleted();
+        client.abortJob(endlessId);
+        client.waitForJob(waitingId).checkCompleted();
+        assertThat(client.openResult(waitingId).readCsvRows()).containsExactly(List.of("2000"));
+    }
+
+    @Test
+    void refusesAStatementWhoseTokensExceedTheHeapByName() {
+        TapClient client = signIn("user");
+        String jobId = client.submitJob(new TapQuery("SELECT COALESCE(" + "1,".repeat(1_990_000) + "1)", "csv"));
+        assertThat(client.waitForJob(jobId).error()).hasMessageContaining("tokens, which the coordinator's heap sets");
     }
 }
