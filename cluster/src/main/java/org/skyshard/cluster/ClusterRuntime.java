@@ -28,6 +28,7 @@ import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.registry.WatchedMembership;
 import org.skyshard.cluster.release.LeasedReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseCatalog;
@@ -41,6 +42,7 @@ import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.cluster.transfer.DamageForwarder;
 import org.skyshard.cluster.transfer.FileFetcher;
 import org.skyshard.cluster.transfer.FileService;
 import org.skyshard.cluster.transfer.GrpcRemoteFiles;
@@ -112,7 +114,8 @@ public class ClusterRuntime implements AutoCloseable {
                     remoteFiles,
                     new FileFetcher(files, remoteFiles),
                     new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining, configuration.id()));
-            server.addDiskBoundService(new FileService(files, services.fetcher()));
+            server.addDiskBoundService(
+                    new FileService(files, services.fetcher(), settings.getValue(NodeSettings.REPAIR_DELETION_DELAY)));
             server.addService(new CounterService(counters));
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.
@@ -138,8 +141,18 @@ public class ClusterRuntime implements AutoCloseable {
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
     }
 
-    /** Removes the node from the membership, so that the others stop sending work before it shuts down. */
+    /** Removes the node from the membership before a planned shutdown, so that the others stop sending work and count no crash. */
     public void deregisterNode() {
+        try {
+            if (metadata.isConnected()) {
+                new PlannedShutdowns(metadata).recordShutdown(getLocalNode());
+            }
+        } finally {
+            closeRegistration();
+        }
+    }
+
+    private void closeRegistration() {
         NodeRegistration registered = registration;
         registration = null;
         if (registered != null) {
@@ -198,7 +211,7 @@ public class ClusterRuntime implements AutoCloseable {
 
     @Override
     public void close() {
-        deregisterNode();
+        closeRegistration();
         for (Subscription resource = resources.poll(); resource != null; resource = resources.poll()) {
             resource.close();
         }
@@ -265,6 +278,8 @@ public class ClusterRuntime implements AutoCloseable {
             ReplicaReconciler created = retryUntilAvailable(() -> new ReplicaReconciler(services));
             resources.push(created::close);
             server.addDiskBoundService(created.createService());
+            resources.push(services.replicatedFiles()
+                    .addDamageListener(new DamageForwarder(services.membership(), services.channels())::reportDamage));
             reconciler = created;
         } else {
             LeasedReleaseCatalog created =

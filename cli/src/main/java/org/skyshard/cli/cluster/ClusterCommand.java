@@ -174,16 +174,6 @@ public final class ClusterCommand {
                         + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
     }
 
-    /** Replicated tables are not units, so a new worker may have all its units and still lack them. */
-    private static boolean hasOtherReplicatedTables(ReplicationReport report) {
-        return report.getReleasesCount() == 0
-                || report.getWorkersList().stream()
-                        .anyMatch(worker -> worker.getLive()
-                                && !worker.getDraining()
-                                && !worker.getUnresponsive()
-                                && !worker.getLacksReplicatedTables());
-    }
-
     /** A unit that has moved still counts while one of its assigned replicas is not verified. */
     private static void awaitUnitMoves(ClusterAdministration administration, String workerId) {
         ReplicationReport previous = ReplicationReport.getDefaultInstance();
@@ -198,11 +188,11 @@ public final class ClusterCommand {
             if (unitCount == 0
                     && worker.getDraining()
                     && !worker.getUnresponsive()
-                    && hasOtherReplicatedTables(report)) {
+                    && report.getReleasesList().stream().noneMatch(ReleaseReplication::getHasUnsafeReplicatedTables)) {
                 Terminal.showProgress("");
                 return;
             }
-            Terminal.showProgress(unitCount + " units remain");
+            Terminal.showProgress(unitCount > 0 ? unitCount + " units remain" : "checking replicated tables");
             boolean isMoving = report.getReleasesList().stream().anyMatch(ReleaseReplication::getMoving);
             idlePollCount = isMoving || !report.equals(previous) ? 0 : idlePollCount + 1;
             previous = report;

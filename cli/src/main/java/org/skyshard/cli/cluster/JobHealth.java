@@ -37,8 +37,9 @@ record JobHealth(Map<String, Optional<JobReplication>> sharesByCoordinator) {
         if (sharesByCoordinator.isEmpty()) {
             problems.add("no coordinator is registered");
         } else if (!incompleteIds.isEmpty()) {
-            problems.add("coordinators do not answer, or are still checking or repairing the files of jobs: "
-                    + String.join(", ", incompleteIds));
+            problems.add(
+                    "a coordinator does not answer or is cut off from the workers, or these are still checking or repairing the files of jobs: "
+                            + String.join(", ", incompleteIds));
         }
         int unsafeCount = sumCounts(JobReplication::getUnsafeJobCount);
         if (unsafeCount > 0) {

@@ -190,6 +190,8 @@ public final class ReleaseCommand {
                 status.totals().forEach((sql, total) -> System.out.println("  " + sql + " = " + total));
             }
             if (storage.shouldPublish()) {
+                // The status is that of the name's latest load. The repeated request fails if that had other inputs.
+                var _ = load.apply(client, _ -> {});
                 client.publishRelease(status.release());
                 System.out.println("Published " + status.release() + ".");
             } else {

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.release.ReleaseContents;
@@ -39,6 +40,10 @@ public final class ReleaseExporter {
     /** Returns the manifest's path. It is written last, so it marks a complete export. */
     public Path exportRelease(BiConsumer<Integer, Integer> progressListener) throws IOException {
         ReleaseContents.Export export = client.planExport(release);
+        Path existingAncestor = Stream.iterate(directory, Path::getParent)
+                .filter(Files::exists)
+                .findFirst()
+                .orElseThrow();
         checkNoOtherFiles(export.files());
         ExecutorService executor =
                 Executors.newFixedThreadPool(DOWNLOAD_COUNT, Thread.ofVirtual().factory());
@@ -55,7 +60,20 @@ public final class ReleaseExporter {
         } finally {
             executor.shutdownNow();
         }
-        return Files.writeString(directory.resolve("release.yaml"), export.manifest());
+        // The operator may drop the release next, so everything is durable before the command reports success.
+        for (Path tableDirectory : export.files().stream()
+                .map(file -> getPath(file).getParent())
+                .distinct()
+                .toList()) {
+            LocalFileStore.syncPath(tableDirectory);
+        }
+        LocalFileStore.syncPath(directory);
+        Path manifest = Files.writeString(directory.resolve("release.yaml"), export.manifest());
+        for (Path path = manifest; path != null && !path.equals(existingAncestor); path = path.getParent()) {
+            LocalFileStore.syncPath(path);
+        }
+        LocalFileStore.syncPath(existingAncestor);
+        return manifest;
     }
 
     /** Another file would be overwritten, or would be loaded with the export. */
@@ -78,6 +96,7 @@ public final class ReleaseExporter {
     private Path downloadFile(ReleaseContents.ExportFile file) throws IOException {
         Path path = getPath(file);
         if (Files.exists(path)) {
+            LocalFileStore.syncPath(path);
             return path;
         }
         Path partialPath = Files.createDirectories(path.getParent()).resolve(path.getFileName() + ".partial");
@@ -87,6 +106,7 @@ public final class ReleaseExporter {
         if (!isIntact(partialPath, file)) {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "checksum mismatch in the download of " + path);
         }
+        LocalFileStore.syncPath(partialPath);
         return Files.move(partialPath, path, StandardCopyOption.ATOMIC_MOVE);
     }
 

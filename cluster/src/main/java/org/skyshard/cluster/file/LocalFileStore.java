@@ -23,12 +23,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -43,6 +45,9 @@ public final class LocalFileStore implements FileStore {
     private final Striped<Lock> nameLocks = Striped.lock(64);
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
+
+    /** Linux reports a failed write-back once, and then serves the lost pages from its cache, so a second sync proves nothing. */
+    private final Set<String> failedSyncNames = ConcurrentHashMap.newKeySet();
 
     /** Opens a store of one directory, and discards the uncommitted files of an earlier process. */
     public LocalFileStore(Path dataDirectory, long reservedBytes) {
@@ -229,13 +234,12 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    /** Makes files durable that were written in place, and their directories. */
+    /** Makes files durable that were written in place, and their directories. A file whose sync has failed is written again. */
     public void syncFiles(Collection<FileInfo> files) {
         Set<Path> paths = new LinkedHashSet<>();
         for (FileInfo file : files) {
-            Path path = resolvePath(file.name());
-            paths.add(path);
-            paths.addAll(listAncestors(path));
+            syncContents(file);
+            paths.addAll(listAncestors(resolvePath(file.name())));
         }
         for (Path path : paths) {
             try {
@@ -243,6 +247,31 @@ public final class LocalFileStore implements FileStore {
             } catch (IOException failure) {
                 throw convertFailure(findDirectory(path).root.relativize(path).toString(), failure);
             }
+        }
+    }
+
+    private void syncContents(FileInfo file) {
+        try {
+            if (failedSyncNames.contains(file.name())) {
+                rewriteFile(file);
+                failedSyncNames.remove(file.name());
+            } else {
+                syncPath(resolvePath(file.name()));
+            }
+        } catch (IOException failure) {
+            failedSyncNames.add(file.name());
+            throw convertFailure(file.name(), failure);
+        }
+    }
+
+    private void rewriteFile(FileInfo file) throws IOException {
+        try (CheckedInputStream input = new CheckedInputStream(
+                        DiskFiles.newInputStream(resolvePath(file.name()), IoClass.LOAD), new CRC32C());
+                PendingFile copy = createFile(file.name(), IoClass.LOAD)) {
+            long sizeBytes = input.transferTo(copy);
+            file.checkContent(new FileInfo(
+                    file.name(), sizeBytes, (int) input.getChecksum().getValue()));
+            copy.commit();
         }
     }
 

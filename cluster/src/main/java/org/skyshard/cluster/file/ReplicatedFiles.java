@@ -4,6 +4,8 @@ import java.io.InputStream;
 import java.util.Collection;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.FileListing;
 
 /**
  * Write-once files replicated on workers in distinct failure domains. Methods block. Thread-safe.
@@ -57,6 +59,9 @@ public interface ReplicatedFiles {
 
     /** Calls {@code listener}, which must not block, with the name of a file whenever a read finds a replica damaged or missing. */
     Subscription addDamageListener(Consumer<String> listener);
+
+    /** Lists the files that a worker has in a directory and its subdirectories. */
+    FileListing listFiles(NodeInfo worker, String directory);
 
     /** Deletes a prefix on the live workers among {@code workerIds}; returns whether all of them confirmed it. */
     boolean deleteByPrefix(String prefix, Collection<String> workerIds);

@@ -16,16 +16,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
-import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The manifests and placements that the catalog refers to. Every node keeps a durable copy of each, so a release stays
@@ -33,6 +35,7 @@ import org.skyshard.storage.release.StoredFile;
  * may refer to them; the many intermediate placements of a move stay on their initial holders only. Thread-safe.
  */
 public final class CatalogFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogFiles.class);
     private static final int MIN_REPLICA_COUNT = 3;
     private static final String INTERMEDIATE_SUFFIX = ".intermediate";
 
@@ -177,28 +180,65 @@ public final class CatalogFiles {
                 .toMessage();
     }
 
+    /**
+     * Checksums this node's copies of a release's manifest and placement, and replaces those that are missing or damaged. A
+     * node reads them only when it starts, so nothing else would find the damage in time.
+     */
+    public VerifyReplicasResponse verifyLocalCopies(ReleaseRecord release) {
+        return verifyLocalCopy(
+                        release.getManifest(), () -> loadManifest(release).toBytes())
+                .toBuilder()
+                .mergeFrom(verifyLocalCopy(
+                        release.getPlacement(),
+                        () -> loadPlacement(release.getPlacement()).toBytes()))
+                .build();
+    }
+
+    private VerifyReplicasResponse verifyLocalCopy(FileReferenceMessage reference, Supplier<byte[]> cachedContents) {
+        FileInfo file = FileInfo.fromMessage(reference);
+        VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
+        if (!services.files().isIntact(file, IoClass.SCRUB, _ -> {})) {
+            String problem = services.localNode().id() + ": " + file.name() + " was missing or damaged";
+            try {
+                byte[] data = cachedContents.get();
+                services.files()
+                        .writeFile(
+                                file.name(),
+                                FileInfo.describeBytes(file.name(), data).equals(file)
+                                        ? data
+                                        : fetchContents(reference));
+                response.addRepaired(problem + " and is repaired");
+            } catch (SkyshardException failure) {
+                response.addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage());
+            }
+        }
+        return response.build();
+    }
+
+    /** A node whose disk is full or has failed works without a local copy. */
     private byte[] readFile(FileReferenceMessage reference) {
         FileInfo file = FileInfo.fromMessage(reference);
         try {
-            if (!services.files().isIntact(file, IoClass.RESULT, _ -> {})) {
-                services.fetcher()
-                        .fetchFile(
-                                file,
-                                services.iterateSharedFileSources(reference.getHolderIdsList()),
-                                IoClass.RESULT,
-                                _ -> {});
-            }
             byte[] data = Files.readAllBytes(services.files().resolvePath(file.name()));
-            file.checkContent(FileInfo.describeBytes(file.name(), data));
-            return data;
-        } catch (IOException failure) {
-            throw SkyshardException.classify(failure);
-        } catch (SkyshardException failure) {
-            if (failure.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
-                throw failure;
+            if (FileInfo.describeBytes(file.name(), data).equals(file)) {
+                return data;
             }
-            // A node whose disk is full works without a local copy.
-            return services.replicatedFiles().readFile(FileReference.fromMessage(reference));
+        } catch (IOException failure) {
+            LOG.debug("cannot read the local copy of {}: {}", file.name(), failure.toString());
         }
+        byte[] data = fetchContents(reference);
+        try {
+            services.files().writeFile(file.name(), data);
+        } catch (SkyshardException failure) {
+            LOG.warn("cannot store a local copy of {}: {}", file.name(), failure.getMessage());
+        }
+        return data;
+    }
+
+    private byte[] fetchContents(FileReferenceMessage reference) {
+        return services.fetcher()
+                .fetchBytes(
+                        FileInfo.fromMessage(reference),
+                        services.iterateSharedFileSources(reference.getHolderIdsList()));
     }
 }

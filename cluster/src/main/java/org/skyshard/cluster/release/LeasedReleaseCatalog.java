@@ -40,6 +40,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     private final ReleaseStager stager;
     private final ReleaseTransitions transitions;
     private final ReplicationReporter reporter;
+    private final MaintenanceRoles roles;
     private final CatalogLease lease;
     private final VisibleCatalog visibleCatalog;
     private final BackgroundTask loader =
@@ -63,9 +64,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         visibleCatalog = new VisibleCatalog(lease, flags);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
-        ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter);
+        roles = new MaintenanceRoles(services);
+        ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter, roles);
         tasks = List.of(
                 loader,
+                new BackgroundTask("maintenance-roles", MAINTENANCE_INTERVAL, roles::updateFlags),
                 new BackgroundTask(
                         "release-maintenance",
                         MAINTENANCE_INTERVAL,
@@ -191,6 +194,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public List<NodeInfo> listMaintainers() {
+        return roles.listMaintainers();
+    }
+
+    @Override
     public LoadRecord beginLoad(String name, LoadRecord proposed) {
         LoadRecord load = stager.beginLoad(name, proposed);
         lease.awaitRenewal();
@@ -218,6 +226,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         boolean deleted = transitions.dropRelease(name, timeout);
         lease.awaitRenewal();
         return deleted;
+    }
+
+    @Override
+    public void abortLoad(String name, String directory, Duration timeout) {
+        transitions.abortLoad(name, directory, timeout);
+        lease.awaitRenewal();
     }
 
     @Override

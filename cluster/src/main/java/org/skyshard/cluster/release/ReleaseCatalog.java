@@ -58,6 +58,9 @@ public interface ReleaseCatalog {
     /** Returns the policy for the workers that are live and draining now. */
     ReplicaPolicy createReplicaPolicy();
 
+    /** Returns the coordinators that divide the repair of jobs, sorted by ID: those that are not cut off from the workers. */
+    List<NodeInfo> listMaintainers();
+
     /**
      * Reserves a name in the state LOADING. Returns {@code proposed}, or the stored record if the name is LOADING
      * already. To abort a load and delete its directory on all workers, call {@link #dropRelease}.
@@ -89,6 +92,9 @@ public interface ReleaseCatalog {
      * @throws SkyshardException CONFLICT while a catalog has value-added tables of the release
      */
     boolean dropRelease(String name, Duration timeout);
+
+    /** As {@link #dropRelease}, but only while the release is LOADING into {@code directory}, since its name may be reused. */
+    void abortLoad(String name, String directory, Duration timeout);
 
     /** Makes every replica checksum its files and repair the bad ones; returns one line for each problem found. */
     List<String> verifyRelease(String name);

@@ -44,6 +44,15 @@ final class ReleaseStager {
                     if (snapshot.findByName(name).isPresent()) {
                         return List.of();
                     }
+                    for (ReleaseRecord other : snapshot.catalog().getReleasesList()) {
+                        if (other.getName().equalsIgnoreCase(name)) {
+                            throw new SkyshardException(
+                                    ErrorCode.CONFLICT,
+                                    "release " + other.getName()
+                                            + " already exists, and queries ignore the case of names; choose another name than "
+                                            + name);
+                        }
+                    }
                     if (services.metadata()
                                     .getValue(CatalogStore.getTombstonePath(proposed.directory()))
                                     .isPresent()

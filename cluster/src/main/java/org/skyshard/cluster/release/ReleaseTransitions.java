@@ -101,6 +101,22 @@ final class ReleaseTransitions {
                 snapshot -> finder.apply(snapshot)
                         .filter(release -> CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
                         .map(release -> markDropping(snapshot, release)));
+        return awaitDeletion(finder, timeout);
+    }
+
+    void abortLoad(String name, String directory, Duration timeout) {
+        Function<CatalogSnapshot, Optional<ReleaseRecord>> finder = snapshot -> snapshot.findByName(name)
+                .filter(release -> release.getDirectory().equals(directory) && !release.hasManifest());
+        store.updateCatalog(snapshot -> finder
+                .apply(snapshot)
+                .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.LOADING)
+                .map(release -> snapshot.createUpdate(markDropping(snapshot, release)))
+                .stream()
+                .toList());
+        var _ = awaitDeletion(finder, timeout);
+    }
+
+    private boolean awaitDeletion(Function<CatalogSnapshot, Optional<ReleaseRecord>> finder, Duration timeout) {
         return Concurrency.waitUntil(
                 () -> {
                     CatalogSnapshot snapshot = store.readCatalog();

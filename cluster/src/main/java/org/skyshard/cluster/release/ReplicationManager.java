@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Restores replication and balance. In each round it polls the workers, runs the {@link MovePlanner} of each release,
  * and publishes the changed placements, which the workers then reconcile their files with. Every coordinator plans, and
- * the one with the lowest ID publishes; a second publisher is harmless, because each change compares and sets the
+ * the leader of the {@link MaintenanceRoles} publishes; a second publisher is harmless, because each change compares and sets the
  * catalog. Called by one thread.
  */
 final class ReplicationManager {
@@ -55,6 +55,7 @@ final class ReplicationManager {
     private final CatalogStore store;
     private final ReplicaMonitor monitor;
     private final ReplicationReporter reporter;
+    private final MaintenanceRoles roles;
     private final Duration repairDelay;
     private final CopyStallDetector stallDetector;
     private final Map<String, ReleasePlan> plansByHash = new HashMap<>();
@@ -62,8 +63,13 @@ final class ReplicationManager {
     private long nextPollNanos = System.nanoTime();
 
     ReplicationManager(
-            ReleaseServices services, CatalogFiles catalogFiles, ReplicaMonitor monitor, ReplicationReporter reporter) {
+            ReleaseServices services,
+            CatalogFiles catalogFiles,
+            ReplicaMonitor monitor,
+            ReplicationReporter reporter,
+            MaintenanceRoles roles) {
         this.services = services;
+        this.roles = roles;
         this.catalogFiles = catalogFiles;
         this.monitor = monitor;
         this.reporter = reporter;
@@ -79,7 +85,8 @@ final class ReplicationManager {
         nextPollNanos = System.nanoTime()
                 + POLL_INTERVAL_PER_WORKER.toNanos()
                         * services.membership().getWorkers().size();
-        ReplicaMonitor.PollResult poll = monitor.pollWorkers(isLeader() ? prioritizer : null);
+        ReplicaMonitor.PollResult poll = monitor.pollWorkers(roles.isLeader() ? prioritizer : null);
+        roles.recordPoll(poll);
         plansByHash
                 .keySet()
                 .removeIf(hash -> !services.membership().isConnected()
@@ -90,17 +97,11 @@ final class ReplicationManager {
         reporter.updateReport(snapshot, poll);
     }
 
-    private boolean isLeader() {
-        return services.membership().isConnected()
-                && services.membership().getCoordinators().stream()
-                        .limit(1)
-                        .anyMatch(node -> node.id().equals(services.localNode().id()));
-    }
-
     private void maintainReleases(CatalogSnapshot snapshot, ReplicaMonitor.PollResult poll) {
         Map<NodeInfo, Long> receivers = stallDetector.selectReceivers(poll.statuses(), System.nanoTime());
         Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
         prioritizer = new CopyPrioritizer();
+        boolean isComplete = true;
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             try {
                 if (!release.getParentHash().isEmpty()) {
@@ -130,7 +131,11 @@ final class ReplicationManager {
                 prioritizer.addRelease(release.getManifestHash(), moves, index);
             } catch (SkyshardException failure) {
                 LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());
+                isComplete = false;
             }
+        }
+        if (isComplete) {
+            roles.recordRound();
         }
     }
 
@@ -150,7 +155,7 @@ final class ReplicationManager {
         }
         ReplicaMoves planned = plan.planner.planMoves(published, inputs, nowNanos);
         plan.plannedNanos = nowNanos;
-        boolean needsCommit = isLeader() && !planned.equals(published);
+        boolean needsCommit = roles.isLeader() && !planned.equals(published);
         plan.settledInputs =
                 planned.equals(published) && !plan.planner.hasIncompleteWorkers() ? comparedInputs : List.of();
         boolean hasNewFailure = !plan.publishedFailedIds.containsAll(plan.planner.getFailedIds());

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -83,7 +84,16 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                                     .toList(),
                             placement.getReplicationFactor()))
                     .count());
+            replication.setHasUnsafeReplicatedTables(!policy.isSafe(
+                    Maps.filterValues(poll.selectReplicas(release), replicas -> !replicas.getLacksReplicatedTables())
+                            .keySet(),
+                    placement.getReplicationFactor()));
         }
+        Map<String, WorkerReplication.Builder> workers =
+                Maps.uniqueIndex(result.getWorkersBuilderList(), WorkerReplication.Builder::getId);
+        poll.statuses()
+                .forEach((node, status) -> Optional.ofNullable(workers.get(node.id()))
+                        .ifPresent(worker -> worker.setCopiedBytes(status.getCopiedBytes())));
         return result.build();
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.replica;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.grpc.BindableService;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaStatus;
 import org.skyshard.cluster.proto.ReplicaStatusRequest;
+import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.CatalogStore;
@@ -73,7 +75,8 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
                         .filter(ReplicaFile::isVerified)
                         .map(ReplicaFile::getInfo)
                         .toList(),
-                this::recordDamage);
+                this::recordDamage,
+                this::scrubCatalogFiles);
         deleter = new SurplusReplicaDeleter(services, inventoriesByHash.values(), copies, this::invalidateFile);
         task.start();
         task.requestRun();
@@ -173,6 +176,14 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     void recordRepair(String fileName) {
         invalidateFile(fileName);
         findFile(fileName).ifPresent(ReplicaFile::markVerified);
+    }
+
+    private void scrubCatalogFiles() {
+        for (ReleaseRecord release : snapshot.listCompleteReleases()) {
+            VerifyReplicasResponse response = catalogFiles.verifyLocalCopies(release);
+            Iterables.concat(response.getRepairedList(), response.getUnrepairedList())
+                    .forEach(LOG::warn);
+        }
     }
 
     private Optional<ReplicaFile> findFile(String name) {

@@ -21,11 +21,16 @@ final class ReplicaScrubber implements AutoCloseable {
 
     private final BackgroundTask task;
 
-    ReplicaScrubber(ReleaseServices services, Supplier<List<FileInfo>> assignedFiles, Consumer<String> damageListener) {
+    ReplicaScrubber(
+            ReleaseServices services,
+            Supplier<List<FileInfo>> assignedFiles,
+            Consumer<String> damageListener,
+            Runnable catalogScrub) {
         RateLimiter rate =
                 RateLimiter.create((double) services.settings().getValue(NodeSettings.SCRUB_BYTES_PER_SECOND));
         LongAdder scrubbedBytes = services.counters().getCounter("scrubbed_bytes");
         task = new BackgroundTask("replica-scrubber", services.settings().getValue(NodeSettings.SCRUB_INTERVAL), () -> {
+            catalogScrub.run();
             // In random order, so that restarts during a pass leave no file unread.
             List<FileInfo> files = new ArrayList<>(assignedFiles.get());
             Collections.shuffle(files);

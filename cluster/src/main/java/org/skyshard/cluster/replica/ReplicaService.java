@@ -89,6 +89,9 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                 }
             }
             VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
+            if (CatalogSnapshot.getState(release) != ReleaseState.LOADING) {
+                response.mergeFrom(catalogFiles.verifyLocalCopies(release));
+            }
             try (ExecutorService executor = Executors.newFixedThreadPool(
                     VERIFICATION_THREADS,
                     Thread.ofPlatform().daemon().name("replica-verifier").factory())) {

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.skyshard.cluster.file.FileBlocks;
@@ -37,12 +38,31 @@ public final class FileFetcher {
      * @param throttle receives the size of each transferred block, and may block
      */
     public void fetchFile(FileInfo file, Iterator<NodeInfo> sources, IoClass ioClass, IntConsumer throttle) {
+        var _ = readFirstSource(file, sources, source -> {
+            copyFromSource(file, source, ioClass, throttle);
+            return source;
+        });
+    }
+
+    /** Reads a file into memory from the first source that has it intact. */
+    public byte[] fetchBytes(FileInfo file, Iterator<NodeInfo> sources) {
+        return readFirstSource(file, sources, source -> {
+            try (InputStream input = remoteFiles.openRange(source, file.name(), 0, file.sizeBytes(), IoClass.RESULT)) {
+                byte[] data = input.readAllBytes();
+                file.checkContent(FileInfo.describeBytes(file.name(), data));
+                return data;
+            } catch (IOException failure) {
+                throw LocalFileStore.convertFailure(file.name(), failure);
+            }
+        });
+    }
+
+    private static <T> T readFirstSource(FileInfo file, Iterator<NodeInfo> sources, Function<NodeInfo, T> reader) {
         List<String> failures = new ArrayList<>();
         while (sources.hasNext()) {
             NodeInfo source = sources.next();
             try {
-                copyFromSource(file, source, ioClass, throttle);
-                return;
+                return reader.apply(source);
             } catch (SkyshardException failure) {
                 if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
                     throw failure;

@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileBlocks;
@@ -22,8 +24,10 @@ import org.skyshard.cluster.proto.CopyFileRequest;
 import org.skyshard.cluster.proto.DeleteFilesRequest;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.FileServiceGrpc;
+import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.proto.VerifyFileResponse;
@@ -38,8 +42,10 @@ import org.skyshard.common.io.IoClass;
 public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     private final LocalFileStore store;
     private final FileFetcher fetcher;
+    private final Duration deletionDelay;
 
-    public FileService(LocalFileStore store, FileFetcher fetcher) {
+    public FileService(LocalFileStore store, FileFetcher fetcher, Duration deletionDelay) {
+        this.deletionDelay = deletionDelay;
         this.store = store;
         this.fetcher = fetcher;
     }
@@ -140,6 +146,22 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             store.deleteByPrefix(request.getPrefix());
             return EmptyMessage.getDefaultInstance();
         });
+    }
+
+    @Override
+    public void listFiles(ListFilesRequest request, StreamObserver<FileListing> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> FileListing.newBuilder()
+                        .addAllNames(streamFileNames(request.getDirectory()).toList())
+                        .setDeletionDelayMillis(deletionDelay.toMillis())
+                        .build());
+    }
+
+    private Stream<String> streamFileNames(String directory) {
+        return store.listDirectory(directory).stream()
+                .map(child -> directory + "/" + child)
+                .flatMap(name -> store.containsFile(name) ? Stream.of(name) : streamFileNames(name));
     }
 
     /** Sends blocks only while the transport is ready, so a slow reader occupies no thread and little memory. */

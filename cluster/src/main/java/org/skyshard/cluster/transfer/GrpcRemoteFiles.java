@@ -17,8 +17,10 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.CopyFileRequest;
 import org.skyshard.cluster.proto.DeleteFilesRequest;
 import org.skyshard.cluster.proto.FileBlock;
+import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.FileServiceGrpc;
+import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.rpc.Lane;
@@ -140,6 +142,14 @@ public final class GrpcRemoteFiles implements RemoteFiles {
         NodeCalls.callWhileAvailable(
                 () -> checkAvailable(node),
                 () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).deleteFiles(request));
+    }
+
+    FileListing listFiles(NodeInfo node, String directory) {
+        ListFilesRequest request =
+                ListFilesRequest.newBuilder().setDirectory(directory).build();
+        return NodeCalls.callWhileAvailable(
+                () -> checkAvailable(node),
+                () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).listFiles(request));
     }
 
     @Override

@@ -37,6 +37,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.ReplicaPolicy;
+import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -135,6 +136,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
             }
         }
         Inspection inspection = inspectReplicas(reference, true);
+        if (inspection.intactHolders().isEmpty()) {
+            inspection = new Inspection(findUnlistedHolders(reference), inspection.damagedIds());
+        }
         try {
             return restoreReplicas(reference, inspection, replicaCount);
         } catch (SkyshardException failure) {
@@ -142,8 +146,21 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 throw failure;
             }
             LOG.debug("cannot repair {}: {}", reference.file().name(), failure.getMessage());
-            return describeOutcome(reference, inspection, replicaCount);
+            List<String> holderIds = Stream.concat(reference.holderIds().stream(), inspection.listIntactIds().stream())
+                    .distinct()
+                    .toList();
+            return describeOutcome(new FileReference(reference.file(), holderIds), inspection, replicaCount);
         }
+    }
+
+    /** Another worker has the file if it keeps a surplus replica, or if the reference is from a backup and the file has moved since. */
+    private List<NodeInfo> findUnlistedHolders(FileReference reference) {
+        List<String> otherIds = membership.getWorkers().stream()
+                .map(NodeInfo::id)
+                .filter(id -> !reference.holderIds().contains(id))
+                .toList();
+        return inspectReplicas(new FileReference(reference.file(), otherIds), true)
+                .intactHolders();
     }
 
     private boolean canImproveHolders(FileReference reference, List<String> intactIds, int replicaCount) {
@@ -262,6 +279,11 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 .toList();
         return addReplicas(
                 file, retained, replicaCount, target -> remoteFiles.copyFile(target, file, intactHolders, ioClass));
+    }
+
+    @Override
+    public FileListing listFiles(NodeInfo worker, String directory) {
+        return remoteFiles.listFiles(worker, directory);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -143,6 +144,18 @@ class ReplicatedFilesTest {
         RepairOutcome outcome = files.maintainFile(reference, 4, false);
         assertThat(outcome.state()).isEqualTo(ReplicaState.DEGRADED);
         assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrder("worker-1", "worker-2", "worker-3");
+    }
+
+    @Test
+    void findsFileThatHasMovedSinceItsReferenceWasSaved() {
+        FileReference reference = files.writeFile("part", new byte[1], 2);
+        List<String> otherIds = IntStream.range(0, 4)
+                .mapToObj(index -> "worker-" + index)
+                .filter(id -> !reference.holderIds().contains(id))
+                .toList();
+        RepairOutcome outcome = files.maintainFile(new FileReference(reference.file(), otherIds), 2, false);
+        assertThat(outcome.state()).isEqualTo(ReplicaState.SAFE);
+        assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrderElementsOf(reference.holderIds());
     }
 
     private void drainWorkers(String... workerIds) {

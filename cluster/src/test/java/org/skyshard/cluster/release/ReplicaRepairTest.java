@@ -20,11 +20,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.storage.release.ReleaseManifest;
 
 class ReplicaRepairTest {
@@ -186,6 +189,69 @@ class ReplicaRepairTest {
         cluster.startNode("worker-2");
         waitUntil(() ->
                 fetchRelease().getUnsafeUnitCount() == 0 && getPlacement().findUnits("worker-2").length == UNIT_COUNT);
+    }
+
+    @Test
+    void repairsWhileFirstCoordinatorIsCutOffFromWorkers() throws IOException {
+        startCluster(3, 2, Map.of("repair.delay", "1s"));
+        ClusterRuntime second = cluster.startNode("coordinator-1");
+        ((GrpcChannels) cluster.getNode("coordinator-0").getChannels()).close();
+        cluster.stopNode("worker-0");
+        waitUntil(() -> {
+            try (PinnedRelease pin = second.getReleaseCatalog().pinReleaseByHash(manifest.getHash())) {
+                return pin.getPlacement().findUnits("worker-0").length == 0;
+            }
+        });
+        assertThat(second.getReleaseCatalog().listMaintainers()).containsExactly(second.getLocalNode());
+    }
+
+    @Test
+    void repairsWhileCoordinatorCannotWriteToItsDisk() throws IOException {
+        startCluster(3, 2, Map.of("repair.delay", "1s"));
+        LocalFileStore.deleteTree(directory.resolve("coordinator-0/tmp"));
+        cluster.stopNode("worker-0");
+        waitUntil(() -> getPlacement().findUnits("worker-0").length == 0);
+    }
+
+    @Test
+    void verifiesAndScrubsStoredManifests() throws IOException {
+        startCluster(2, 2, Map.of());
+        String name = manifest.getDirectory() + "/.manifests/" + manifest.getHash();
+        cluster.corruptFile("worker-0", name);
+        assertThat(cluster.getNode("coordinator-0").getReleaseCatalog().verifyRelease("dr1"))
+                .singleElement()
+                .asString()
+                .contains(name, "is repaired");
+        assertThat(directory.resolve("worker-0/files").resolve(name)).hasBinaryContent(manifest.toBytes());
+
+        cluster.stopNode("worker-1");
+        cluster.startNode("worker-1", Map.of("scrub.interval", "100ms"));
+        cluster.corruptFile("worker-1", name);
+        waitUntil(() -> Arrays.equals(
+                Files.readAllBytes(directory.resolve("worker-1/files").resolve(name)), manifest.toBytes()));
+    }
+
+    @Test
+    void abortsOnlyTheLoadThatReservedTheName() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        catalog.beginLoad("dr2", new LoadRecord("releases/newer", new byte[0]));
+        catalog.abortLoad("dr2", "releases/older", Duration.ZERO);
+        catalog.abortLoad("dr1", manifest.getDirectory(), Duration.ZERO);
+        assertThat(catalog.listReleases())
+                .extracting(ReleaseStatus::state)
+                .containsExactly(ReleaseState.STAGED, ReleaseState.LOADING);
+        catalog.abortLoad("dr2", "releases/newer", Duration.ofMinutes(1));
+        assertThat(catalog.listReleases()).hasSize(1);
+    }
+
+    @Test
+    void refusesNameThatDiffersOnlyInCase() throws IOException {
+        startCluster(2, 2, Map.of());
+        assertThatThrownBy(() -> cluster.getNode("coordinator-0")
+                        .getReleaseCatalog()
+                        .beginLoad("DR1", new LoadRecord("releases/other", new byte[0])))
+                .hasMessageContaining("release dr1 already exists");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.ReplicaState;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.JobRepairServiceGrpc;
+import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -24,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Restores the replicas of a job's files: for the sweeper, and at once when a read or the scrub finds one damaged. That
  * includes a deleted job that a query has pinned. Several coordinators may repair one job concurrently. Thread-safe.
  */
-final class JobRepairer {
+final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
     private static final Logger LOG = LoggerFactory.getLogger(JobRepairer.class);
     private static final int MAXIMUM_SUSPECT_COUNT = 100_000;
 
@@ -52,6 +57,7 @@ final class JobRepairer {
     }
 
     Subscription watchReads() {
+        context.server().addService(this);
         Subscription listener = context.files().getReplicatedFiles().addDamageListener(this::reportDamage);
         task.start();
         return () -> {
@@ -60,7 +66,13 @@ final class JobRepairer {
         };
     }
 
-    void reportDamage(String fileName) {
+    @Override
+    public void reportDamagedFile(FileReferenceMessage file, StreamObserver<EmptyMessage> observer) {
+        reportDamage(file.getName());
+        RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+    }
+
+    private void reportDamage(String fileName) {
         if (JobFiles.findJobId(fileName).isPresent() && damagedNames.add(fileName)) {
             task.requestRun();
         }
@@ -154,7 +166,7 @@ final class JobRepairer {
         return latest.getDeleted() && remover.removeJob(latest);
     }
 
-    private static boolean hasSamePayloads(JobRecord first, JobRecord second) {
+    static boolean hasSamePayloads(JobRecord first, JobRecord second) {
         return first.getRequest().equals(second.getRequest())
                 && first.getResult().equals(second.getResult());
     }

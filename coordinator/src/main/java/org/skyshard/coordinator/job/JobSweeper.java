@@ -68,6 +68,7 @@ final class JobSweeper {
     private final JobRemover remover;
     private final JobRepairer repairer;
     private final MissingReplicaWriter missingReplicas;
+    private final SurplusFileDeleter surplusFiles;
     private final MaintenanceIndex index;
     private final Deque<String> unloadedDirectories = new ArrayDeque<>();
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
@@ -85,6 +86,7 @@ final class JobSweeper {
         this.remover = new JobRemover(context);
         this.repairer = new JobRepairer(context, remover, index::clearVerification);
         this.missingReplicas = new MissingReplicaWriter(context, repairer);
+        this.surplusFiles = new SurplusFileDeleter(context, index::clearVerification);
     }
 
     JobContext getContext() {
@@ -104,6 +106,7 @@ final class JobSweeper {
     Subscription watchJobs() {
         Subscription reads = repairer.watchReads();
         Subscription workers = missingReplicas.watchWorkers();
+        Subscription deletions = surplusFiles.startTask();
         context.store()
                 .addEndListener(record -> Thread.startVirtualThread(
                         () -> findFiles(record).ifPresent(files -> missingReplicas.trackJob(record.getId(), files))));
@@ -118,6 +121,7 @@ final class JobSweeper {
         });
         return () -> {
             records.close();
+            deletions.close();
             workers.close();
             reads.close();
         };
@@ -165,9 +169,8 @@ final class JobSweeper {
     }
 
     private Optional<Share> findShare() {
-        List<String> coordinators = context.membership().getCoordinators().stream()
-                .map(NodeInfo::id)
-                .toList();
+        List<String> coordinators =
+                context.catalog().listMaintainers().stream().map(NodeInfo::id).toList();
         int localIndex = coordinators.indexOf(context.localNode().id());
         return localIndex < 0 ? Optional.empty() : Optional.of(new Share(localIndex, coordinators.size()));
     }
@@ -337,6 +340,9 @@ final class JobSweeper {
                     repair.getRecord().getUser());
             index.recordLoss(id, repair.listRetainedHolders());
         } else {
+            if (!index.isVerified(id)) {
+                surplusFiles.trackJob(repair);
+            }
             index.recordVerification(id);
         }
     }

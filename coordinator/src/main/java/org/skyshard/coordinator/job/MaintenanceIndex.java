@@ -156,6 +156,12 @@ final class MaintenanceIndex {
         entries.keySet().removeIf(isRemoved);
     }
 
+    /** Returns whether the job's present files have been verified, however long ago. */
+    synchronized boolean isVerified(String id) {
+        Entry entry = entries.get(id);
+        return entry != null && entry.verifiedSweep != NEVER;
+    }
+
     /** Records that all files of the job are safe. */
     synchronized void recordVerification(String id) {
         Entry entry = entries.get(id);
@@ -241,7 +247,7 @@ final class MaintenanceIndex {
             Reason reason = hasPassed.test(entry.destructionMillis) || entry.destructionMillis == 0
                     ? Reason.EXPIRED
                     : findVerificationReason(entry);
-            if (reason != null || (includesSample && !entry.holderIds.isEmpty())) {
+            if (reason != null || (includesSample && !entry.holderIds.isEmpty() && !entry.hasLostFiles)) {
                 candidates
                         .computeIfAbsent(reason == null ? Reason.SAMPLED : reason, _ -> new ArrayList<>())
                         .add(entry);

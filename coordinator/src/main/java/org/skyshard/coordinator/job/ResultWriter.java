@@ -54,7 +54,7 @@ import org.skyshard.executor.api.FrameCodec;
  * the scan continues; small ones pass through the coordinator and are packed together. For one thread.
  */
 final class ResultWriter implements AutoCloseable {
-    private static final String DIRECTORY_PREFIX = "result-";
+    static final String DIRECTORY_PREFIX = "result-";
     static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;

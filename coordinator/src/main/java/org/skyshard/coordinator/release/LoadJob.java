@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.grpc.StatusRuntimeException;
@@ -17,10 +18,10 @@ import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
-import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
@@ -34,7 +35,6 @@ import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Retention;
 import org.skyshard.ingest.shuffle.Peers;
-import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,15 +51,25 @@ final class LoadJob {
     private static final int MAXIMUM_INTERNAL_FAILURE_COUNT = 3;
     private static final int MAXIMUM_CRASH_COUNT = 2;
     private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(500);
+    /** How long after a planned event or an outage of the metadata store an unavailable node counts as no failure. */
+    private static final Duration MAINTENANCE_GRACE = Duration.ofMinutes(10);
+
     private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
     private static final long MINIMUM_SEGMENT_BYTES = 4 << 20;
     private static final long MAXIMUM_SEGMENT_BYTES = 64 << 20;
     private static final int SEGMENTS_PER_CORE_MEMORY = 12;
 
+    private enum Interruption {
+        /** Workers were stopped or drained by an operator, or the metadata store has no quorum. */
+        MAINTENANCE,
+        CRASH,
+        UNKNOWN
+    }
+
     private final NodeConfiguration configuration;
     private final Membership membership;
     private final RpcChannels channels;
-    private final ReplicatedFiles replicatedFiles;
+    private final PlannedShutdowns shutdowns;
     private final ReleaseCatalog catalog;
     private final LoadSource source;
     private final String name;
@@ -76,13 +86,13 @@ final class LoadJob {
             NodeConfiguration configuration,
             Membership membership,
             RpcChannels channels,
-            ReplicatedFiles replicatedFiles,
+            PlannedShutdowns shutdowns,
             ReleaseCatalog catalog,
             LoadSource source) {
         this.configuration = configuration;
         this.membership = membership;
         this.channels = channels;
-        this.replicatedFiles = replicatedFiles;
+        this.shutdowns = shutdowns;
         this.source = source;
         this.catalog = catalog;
         name = source.getRelease();
@@ -108,12 +118,12 @@ final class LoadJob {
         isSuperseded = true;
     }
 
-    /** Returns the load's record, or null if an earlier request with the same inputs has already staged the release. */
+    /** Returns the load's record, or null if an earlier request with the same inputs has already staged or published the release. */
     @Nullable
     LoadRecord reserveName() {
         ReleaseStatus existing = findStatus();
         if (existing != null
-                && existing.state() == ReleaseState.STAGED
+                && (existing.state() == ReleaseState.STAGED || existing.state() == ReleaseState.PUBLISHED)
                 && getDirectory(existing).startsWith(getDirectoryPrefix())) {
             progress.reportSuccess();
             return null;
@@ -155,19 +165,17 @@ final class LoadJob {
                     failure.getCode(),
                     failure.getMessage()
                             + (isResumable ? "; repeat the command to resume, or drop release " + name : ""));
-            return;
         }
-        // Deleting terabytes takes minutes, for which the operator need not wait.
-        replicatedFiles.deleteByPrefix(UnitStore.getUnitsPrefix(name));
     }
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
         long bestUnitCount = 0;
+        long graceDeadlineNanos = System.nanoTime();
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
             PhaseRunner runner = new PhaseRunner(
                     worker -> Peers.createStub(channels, worker),
-                    membership::getWorkers,
+                    this::listCandidates,
                     directory,
                     progress,
                     this::checkStillLoading,
@@ -188,6 +196,18 @@ final class LoadJob {
                     bestUnitCount = runner.getAcceptedUnitCount();
                     failureCount = 1;
                     attemptedWorkers.clear();
+                }
+                if (e.getCode() == ErrorCode.UNAVAILABLE) {
+                    Interruption interruption = classifyInterruption(runner.getWorkers());
+                    if (interruption == Interruption.MAINTENANCE) {
+                        graceDeadlineNanos = System.nanoTime() + MAINTENANCE_GRACE.toNanos();
+                    }
+                    if (interruption != Interruption.CRASH && System.nanoTime() - graceDeadlineNanos < 0) {
+                        progress.reportRetry(e.getMessage());
+                        failureCount = 0;
+                        attemptedWorkers.clear();
+                        continue;
+                    }
                 }
                 attemptedWorkers.addAll(runner.getWorkers());
                 if (!runner.getWorkers().isEmpty()
@@ -215,9 +235,38 @@ final class LoadJob {
         }
     }
 
+    /** A value-added catalog is stored wherever its parent is, also on a draining worker. */
+    private List<NodeInfo> listCandidates() {
+        return source.getParent() == null ? catalog.getPlacementWorkers() : membership.getWorkers();
+    }
+
+    /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */
+    private Interruption classifyInterruption(List<NodeInfo> workers) throws InterruptedException {
+        Thread.sleep(RETRY_DELAY_STEP);
+        Set<NodeInfo> lostWorkers = Sets.difference(Set.copyOf(workers), Set.copyOf(listCandidates()));
+        try {
+            if (!membership.isConnected()) {
+                return Interruption.MAINTENANCE;
+            }
+            if (lostWorkers.isEmpty()) {
+                return Interruption.UNKNOWN;
+            }
+            return lostWorkers.stream()
+                            .allMatch(worker -> catalog.getDrainingWorkerIds().contains(worker.id())
+                                    || shutdowns.wasStopped(worker.getProcessName()))
+                    ? Interruption.MAINTENANCE
+                    : Interruption.CRASH;
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return Interruption.MAINTENANCE;
+        }
+    }
+
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
         checkStillLoading();
-        runner.selectWorkers(catalog.getPlacementWorkers());
+        runner.selectWorkers(listCandidates());
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
@@ -292,7 +341,7 @@ final class LoadJob {
                     .filter(load -> load.directory().equals(record.directory()))
                     .isPresent()) {
                 retainUnits(membership, channels, name, true);
-                catalog.dropRelease(name, DROP_TIMEOUT);
+                catalog.abortLoad(name, record.directory(), DROP_TIMEOUT);
             }
         } catch (SkyshardException e) {
             LOG.warn("cannot drop the failed release {}: {}", name, e.getMessage());

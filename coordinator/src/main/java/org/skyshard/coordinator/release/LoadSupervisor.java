@@ -8,12 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.skyshard.cluster.concurrent.BackgroundTask;
-import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
@@ -40,10 +40,11 @@ final class LoadSupervisor implements AutoCloseable {
     private final Counters counters;
     private final Membership membership;
     private final RpcChannels channels;
-    private final ReplicatedFiles replicatedFiles;
+
     private final ReleaseCatalog catalog;
     private final String owner;
     private final StoredLoads store;
+    private final PlannedShutdowns shutdowns;
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("load-", 0).daemon().factory());
     private final BackgroundTask reconciliation =
@@ -62,16 +63,16 @@ final class LoadSupervisor implements AutoCloseable {
             Membership membership,
             RpcChannels channels,
             MetadataStore metadataStore,
-            ReplicatedFiles replicatedFiles,
             ReleaseCatalog catalog) {
         this.configuration = configuration;
         this.counters = counters;
         this.membership = membership;
         this.channels = channels;
-        this.replicatedFiles = replicatedFiles;
+
         this.catalog = catalog;
         owner = localNode.getProcessName();
         store = new StoredLoads(metadataStore);
+        shutdowns = new PlannedShutdowns(metadataStore);
         reconciliation.start();
     }
 
@@ -79,7 +80,7 @@ final class LoadSupervisor implements AutoCloseable {
     LoadStatus startLoad(StoredLoad request) {
         LoadSource source = StoredLoads.createSource(request, catalog);
         String name = source.getRelease();
-        LoadJob job = new LoadJob(configuration, membership, channels, replicatedFiles, catalog, source);
+        LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, source);
         synchronized (this) {
             LoadRecord record = job.reserveName();
             if (record != null) {
@@ -148,7 +149,9 @@ final class LoadSupervisor implements AutoCloseable {
                 .orElse(null);
         if (record == null) {
             store.deleteEntry(entry);
-        } else if (!areWorkersStarting(record) && store.takeOverLoad(entry, owner) && !running) {
+        } else if (!areWorkersStarting(record)
+                && store.takeOverLoad(entry, owner, !shutdowns.wasStopped(load.getOwner()))
+                && !running) {
             try {
                 resumeLoad(load, record);
             } catch (SkyshardException e) {
@@ -173,7 +176,7 @@ final class LoadSupervisor implements AutoCloseable {
                     ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
         }
         LoadJob job = new LoadJob(
-                configuration, membership, channels, replicatedFiles, catalog, StoredLoads.createSource(load, catalog));
+                configuration, membership, channels, shutdowns, catalog, StoredLoads.createSource(load, catalog));
         job.adoptReservation(record);
         LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
         counters.getCounter("resumed_loads").increment();

@@ -43,8 +43,7 @@ public final class ReleaseService implements AutoCloseable {
         this.channels = channels;
         this.replicatedFiles = replicatedFiles;
         this.catalog = catalog;
-        loads = new LoadSupervisor(
-                configuration, localNode, counters, membership, channels, metadataStore, replicatedFiles, catalog);
+        loads = new LoadSupervisor(configuration, localNode, counters, membership, channels, metadataStore, catalog);
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */

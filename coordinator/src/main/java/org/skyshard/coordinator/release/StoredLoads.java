@@ -70,10 +70,10 @@ final class StoredLoads {
     }
 
     /** Returns false if the entry has changed since it was read. */
-    boolean takeOverLoad(Entry entry, String owner) {
+    boolean takeOverLoad(Entry entry, String owner, boolean isCrash) {
         StoredLoad load = entry.load().toBuilder()
                 .setOwner(owner)
-                .setCrashCount(entry.load().getCrashCount() + 1)
+                .setCrashCount(entry.load().getCrashCount() + (isCrash ? 1 : 0))
                 .build();
         return commitOperation(new MetadataOperation.Update(getPath(load), load.toByteArray(), entry.version()));
     }

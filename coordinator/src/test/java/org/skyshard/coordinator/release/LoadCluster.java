@@ -101,6 +101,13 @@ final class LoadCluster implements AutoCloseable {
         worker.runtime.close();
     }
 
+    /** Stops and starts a worker as an operator does. */
+    void restartWorker(String id) {
+        workers.get(id).runtime.deregisterNode();
+        stopWorker(id);
+        startWorker(id);
+    }
+
     long sumCounter(String name) {
         return workers.values().stream()
                 .mapToLong(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
+import io.grpc.Context;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -391,6 +392,34 @@ class ReleaseLoadTest {
                 .contains("workers failed in 3 attempts without progress", "repeat the command to resume");
         cluster.getReleases().startLoad(request);
         assertEqualsReference("crashing");
+    }
+
+    /** Each attempt ends in the same phase, so none makes progress. */
+    @Test
+    void finishesThroughRollingRestart() throws IOException {
+        List<CompletableFuture<Void>> restarts = new CopyOnWriteArrayList<>();
+        cluster.setUnitListener((worker, phase) -> {
+            if (phase == Phase.WRITE_REPLICATED && restarts.size() < 4) {
+                restarts.forEach(CompletableFuture::join);
+                restarts.add(CompletableFuture.runAsync(() -> cluster.restartWorker(worker)));
+                // The unit must not run, so this waits until the worker's shutdown has ended the call.
+                await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(Context.current()::isCancelled);
+            }
+        });
+        cluster.getReleases().startLoad(catalog.createRequest("restarted"));
+        assertThat(cluster.waitForLoad("restarted").message()).isEmpty();
+        restarts.forEach(CompletableFuture::join);
+        assertThat(restarts).hasSize(4);
+        assertEqualsReference("restarted");
+    }
+
+    @Test
+    void repeatsLoadOfPublishedRelease() throws IOException {
+        LoadRequest request = catalog.createRequest("repeated");
+        cluster.getReleases().startLoad(request);
+        assertEqualsReference("repeated");
+        cluster.getReleases().publishRelease("repeated");
+        assertThat(cluster.getReleases().startLoad(request).state()).isEqualTo(LoadStatus.State.STAGED);
     }
 
     @Test

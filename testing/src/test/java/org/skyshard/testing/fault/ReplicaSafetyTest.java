@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,12 +43,22 @@ class ReplicaSafetyTest {
     private TapClient client;
 
     private void startCluster(int workerCount, int replicaCount) throws IOException {
+        startCluster(workerCount, replicaCount, "10m");
+    }
+
+    private void startCluster(int workerCount, int replicaCount, String deletionDelay) throws IOException {
         cluster = ProcessCluster.startCluster(
                 directory,
                 1,
                 1,
                 workerCount,
-                Map.of("job.sweep_interval", "1h", "job.replication", Integer.toString(replicaCount)),
+                Map.of(
+                        "job.sweep_interval",
+                        "1h",
+                        "job.replication",
+                        Integer.toString(replicaCount),
+                        "repair.deletion_delay",
+                        deletionDelay),
                 NodeDebugger.AGENT_OPTION,
                 // A virtual thread at a breakpoint occupies its carrier.
                 "-Djdk.virtualThreadScheduler.parallelism=16");
@@ -77,6 +89,13 @@ class ReplicaSafetyTest {
         String jobId = client.submitJob(new TapQuery(sql, "csv"));
         client.waitForJob(jobId).checkCompleted();
         return jobId;
+    }
+
+    private void publishRelease(int objectCount, int replicaCount) {
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.generateRelease(
+                GenerateRequest.createDefault("dr1", objectCount, new LoadOptions(replicaCount, null, null)), _ -> {});
+        releases.publishRelease("dr1");
     }
 
     private Path getJobDirectory(String workerId, String jobId) {
@@ -120,6 +139,65 @@ class ReplicaSafetyTest {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(runClusterCommand("health").errorOutput())
                         .contains("2 jobs or personal tables have missing or unverified replicas", "worker-2"));
+    }
+
+    @Test
+    void repairsDamageThatWorkersFindInLargeTable() throws IOException {
+        startCluster(2, 2);
+        publishRelease(4000, 2);
+        String jobId = completeJob("CREATE TABLE mydb.large AS SELECT detection_id, ra FROM detection");
+        assertThat(Long.parseLong(client.fetchRows("SELECT COUNT(*) FROM mydb.large")
+                        .getFirst()
+                        .getFirst()))
+                .isGreaterThan(100_000);
+
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            Path file = NodeDisks.listFiles(getJobDirectory(workerId, jobId).resolve("result-1"))
+                    .getFirst();
+            byte[] contents = Files.readAllBytes(file);
+            NodeDisks.flipMiddleBit(file);
+            await().atMost(TIMEOUT).until(() -> {
+                var _ = client.fetchRows("SELECT SUM(ra) FROM mydb.large");
+                return Arrays.equals(Files.readAllBytes(file), contents);
+            });
+        }
+    }
+
+    @Test
+    void deletesReplacedReplicasAndUncommittedParts() throws IOException {
+        startCluster(3, 2, "0s");
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        String restartedId = listHolders(jobId).getFirst();
+        cluster.stopNodes(restartedId);
+        Files.write(getJobDirectory(restartedId, jobId).resolve("result-1/uncommitted"), new byte[1]);
+        awaitHealth();
+        assertThat(listHolders(jobId)).hasSize(3);
+
+        cluster.restartNodes(restartedId);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listHolders(jobId)).hasSize(2).doesNotContain(restartedId));
+    }
+
+    @Test
+    void drainWaitsForReplicatedTables() throws IOException {
+        startCluster(2, 2);
+        publishRelease(100, 1);
+        Path table =
+                NodeDisks.listFiles(
+                                cluster.getNode("worker-1").getDataDirectory().resolve("files/releases"))
+                        .stream()
+                        .filter(file -> file.toString().contains("/visit"))
+                        .findFirst()
+                        .orElseThrow();
+        // The directory makes every copy to this worker fail.
+        await().ignoreExceptions().until(() -> {
+            Files.delete(table);
+            return Files.createDirectory(table) != null;
+        });
+        assertThat(runClusterCommand("drain", "worker-0").errorOutput()).contains("still holds replicas");
+        Files.delete(table);
+        drainWorker("worker-0");
+        assertThat(table).isRegularFile();
     }
 
     @Test
@@ -196,9 +274,7 @@ class ReplicaSafetyTest {
     @Test
     void movesPartsOffDrainedWorkerBeforeJobCompletes() throws Exception {
         startCluster(3, 2);
-        ReleaseClient releases = new ReleaseClient(client);
-        releases.generateRelease(GenerateRequest.createDefault("dr1", 2000, new LoadOptions(2, null, null)), _ -> {});
-        releases.publishRelease("dr1");
+        publishRelease(2000, 2);
         String jobId;
         String drainedId;
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {

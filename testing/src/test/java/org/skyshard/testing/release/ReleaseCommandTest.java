@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.tap.http.Json;
+import org.skyshard.testing.NodeDebugger;
 import org.skyshard.testing.ProcessCluster;
 
 /** The release commands against separate processes. */
@@ -72,6 +74,33 @@ class ReleaseCommandTest {
             assertThat(runRelease(second, "list"))
                     .containsPattern("reloaded +published +yes")
                     .doesNotContain("source");
+        }
+    }
+
+    @Test
+    void doesNotPublishAnotherLoadOfTheSameName(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(
+                        directory,
+                        1,
+                        1,
+                        1,
+                        Map.of(),
+                        NodeDebugger.AGENT_OPTION,
+                        // A virtual thread at a breakpoint occupies its carrier.
+                        "-Djdk.virtualThreadScheduler.parallelism=16");
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            FutureTask<String> command =
+                    new FutureTask<>(() -> runRelease(client, "generate", "dr1", "--objects=200", "--publish"));
+            try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+                debugger.addBreakpoint("coordinator.release.LoadStatusRouter.fetchStatus");
+                Thread.startVirtualThread(command);
+                debugger.waitForBreakpoint("fetchStatus");
+                debugger.keepThreadSuspended();
+                runRelease(client, "drop", "dr1");
+                runRelease(client, "generate", "dr1", "--objects=100");
+            }
+            assertThatThrownBy(command::get).hasMessageContaining("already exists");
+            assertThat(runRelease(client, "list")).containsPattern("dr1 +staged");
         }
     }
 

@@ -1,0 +1,188 @@
+package org.skyshard.coordinator.job;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.FileListing;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the files of ended jobs that their records do not need: replicas that a repair has replaced, and result parts of
+ * attempts that did not commit. Each stays for its worker's {@code repair.deletion_delay}, for running queries. Replaced lists of
+ * parts stay, because a metadata backup may refer to them. Thread-safe.
+ */
+final class SurplusFileDeleter {
+    private static final Logger LOG = LoggerFactory.getLogger(SurplusFileDeleter.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
+
+    /** A shorter job had only one attempt. */
+    private static final Duration MINIMUM_RETRIED_DURATION = Duration.ofSeconds(1);
+
+    /** A new coordinator asks all workers only about jobs that ended within this time, since its predecessor did so for the others. */
+    private static final Duration RECENT_JOB_AGE = Duration.ofHours(1);
+
+    /** {@code isDelayed} once the worker's deletion delay has begun. */
+    private record Visit(long dueNanos, boolean isDelayed) {}
+
+    private final JobContext context;
+    private final Consumer<String> deletionListener;
+
+    /** By job ID and worker ID. Only the task's thread changes an inner map. */
+    private final Map<String, Map<String, Visit>> visits = new ConcurrentHashMap<>();
+
+    private final BackgroundTask task = new BackgroundTask("surplus-file-deleter", INTERVAL, this::visitWorkers);
+
+    /** {@code deletionListener} receives the job's ID, since a concurrent repair may have adopted a deleted replica. */
+    SurplusFileDeleter(JobContext context, Consumer<String> deletionListener) {
+        this.context = context;
+        this.deletionListener = deletionListener;
+    }
+
+    Subscription startTask() {
+        task.start();
+        return task;
+    }
+
+    /** Receives the complete repair of a job whose files are new or have changed. */
+    void trackJob(RecordRepair repair) {
+        JobRecord record = repair.getRecord();
+        if (!hasEnded(record)) {
+            return;
+        }
+        Set<String> workerIds = new HashSet<>(record.getFormerHolderIdsList());
+        workerIds.addAll(repair.getReplacedHolderIds());
+        if (!workerIds.isEmpty()) {
+            workerIds.addAll(repair.listRetainedHolders());
+        }
+        if (record.getStartTime() != 0
+                && record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()
+                && !context.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
+            context.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+        }
+        if (!workerIds.isEmpty()) {
+            visits.put(record.getId(), new HashMap<>(Maps.toMap(workerIds, _ -> new Visit(System.nanoTime(), false))));
+        }
+    }
+
+    private static boolean hasEnded(JobRecord record) {
+        return record.getEndTime() != 0 && !JobStore.isActive(record) && !record.getDeleted();
+    }
+
+    private void visitWorkers() {
+        Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
+        visits.forEach((jobId, visitsByWorker) -> {
+            visitsByWorker
+                    .keySet()
+                    .removeIf(id -> drainingIds.contains(id)
+                            && context.membership().findNode(id).isEmpty());
+            List<NodeInfo> dueWorkers = visitsByWorker.entrySet().stream()
+                    .filter(entry -> System.nanoTime() - entry.getValue().dueNanos() >= 0)
+                    .flatMap(entry -> context.membership().findNode(entry.getKey()).stream())
+                    .toList();
+            if (!dueWorkers.isEmpty()) {
+                visitJob(jobId, dueWorkers, visitsByWorker);
+            }
+            if (visitsByWorker.isEmpty()) {
+                visits.remove(jobId, visitsByWorker);
+            }
+        });
+    }
+
+    private void visitJob(String jobId, List<NodeInfo> workers, Map<String, Visit> visitsByWorker) {
+        JobRecord record = context.store()
+                .findRecord(jobId)
+                .filter(SurplusFileDeleter::hasEnded)
+                .orElse(null);
+        if (record == null) {
+            visitsByWorker.clear();
+            return;
+        }
+        Supplier<Map<String, FileReferenceMessage>> references =
+                Suppliers.memoize(() -> context.files().listFiles(record).stream()
+                        .collect(Collectors.toMap(FileReferenceMessage::getName, file -> file, (first, _) -> first)));
+        for (NodeInfo worker : workers) {
+            Visit visit = requireNonNull(visitsByWorker.remove(worker.id()));
+            try {
+                FileListing listing =
+                        context.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
+                List<String> surplusNames = listing.getNamesList().stream()
+                        .filter(name -> isSurplus(jobId, name, references.get().get(name), worker))
+                        .toList();
+                if (visit.isDelayed()) {
+                    surplusNames.forEach(
+                            name -> deleteFile(record, name, references.get().get(name), worker));
+                } else if (!surplusNames.isEmpty()) {
+                    visitsByWorker.put(
+                            worker.id(),
+                            new Visit(
+                                    System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(listing.getDeletionDelayMillis()),
+                                    true));
+                }
+            } catch (SkyshardException e) {
+                if (e.getCode() == ErrorCode.CANCELLED) {
+                    throw e;
+                }
+                LOG.debug("cannot delete the surplus files of job {} on {}: {}", jobId, worker.id(), e.getMessage());
+                visitsByWorker.put(worker.id(), new Visit(System.nanoTime() + RETRY_DELAY.toNanos(), false));
+            }
+        }
+    }
+
+    /** The names of an ended job's result parts never change, so a part that the record lacks is never needed. */
+    private static boolean isSurplus(
+            String jobId, String name, @Nullable FileReferenceMessage reference, NodeInfo worker) {
+        return reference == null
+                ? name.startsWith(JobFiles.getDirectory(jobId) + "/" + ResultWriter.DIRECTORY_PREFIX)
+                : !reference.getHolderIdsList().contains(worker.id());
+    }
+
+    /** Deletes a replica only if the record's own replicas have just matched their checksums. */
+    private void deleteFile(JobRecord record, String name, @Nullable FileReferenceMessage reference, NodeInfo worker) {
+        ReplicatedFiles files = context.files().getReplicatedFiles();
+        if (reference != null) {
+            List<String> intactIds = reference.getHolderIdsList().stream()
+                    .filter(id -> files.scrubReplica(FileInfo.fromMessage(reference), id))
+                    .toList();
+            if (!context.catalog()
+                    .createReplicaPolicy()
+                    .isSafe(intactIds, context.files().getReplicaCount())) {
+                throw new SkyshardException(ErrorCode.UNAVAILABLE, "file " + name + " has too few intact replicas");
+            }
+        }
+        context.store().awaitWriteBarrier();
+        if (context.store()
+                .findRecord(record.getId())
+                .filter(current -> hasEnded(current) && JobRepairer.hasSamePayloads(current, record))
+                .isEmpty()) {
+            throw new SkyshardException(ErrorCode.CONFLICT, "the files of the job have changed");
+        }
+        var _ = files.deleteByPrefix(name, List.of(worker.id()));
+        deletionListener.accept(record.getId());
+    }
+}
