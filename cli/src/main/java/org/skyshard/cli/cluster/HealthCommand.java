@@ -147,6 +147,8 @@ final class HealthCommand implements Callable<Integer> {
                 .ifPresent(ids -> problems.add("workers have missing or damaged replicas: " + ids));
         joinWorkerIds(report, WorkerReplication::getLacksReplicatedTables)
                 .ifPresent(ids -> problems.add("workers lack a replicated table: " + ids));
+        joinWorkerIds(report, worker -> worker.getReadOnly() && !worker.getDraining())
+                .ifPresent(ids -> problems.add("workers have no writable disk: " + ids));
         for (ReleaseReplication release : report.getReleasesList()) {
             if (release.getUnavailableUnitCount() > 0) {
                 problems.add("release " + release.getName() + " has " + release.getUnavailableUnitCount()

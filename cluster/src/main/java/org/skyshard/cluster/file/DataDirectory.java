@@ -62,6 +62,10 @@ public final class DataDirectory {
         }
     }
 
+    boolean isWritable() {
+        return writable;
+    }
+
     public boolean isHung() {
         return hung;
     }

@@ -308,6 +308,11 @@ public final class LocalFileStore implements FileStore {
                 .sum();
     }
 
+    /** Returns whether every disk has failed a write for another reason than lack of space. */
+    public boolean isReadOnly() {
+        return directories.stream().noneMatch(DataDirectory::isWritable);
+    }
+
     /** As {@link #getAvailableBytes()}, with the repair reserve. */
     public long getRepairBytes() {
         return listHealthyDirectories().stream().mapToLong(this::getRepairBytes).sum();

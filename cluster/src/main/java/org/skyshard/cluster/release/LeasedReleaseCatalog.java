@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.QuorumFlags;
@@ -41,6 +42,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     private final ReleaseTransitions transitions;
     private final ReplicationReporter reporter;
     private final MaintenanceRoles roles;
+    private final Subscription damageReports;
     private final CatalogLease lease;
     private final VisibleCatalog visibleCatalog;
     private final BackgroundTask loader =
@@ -63,6 +65,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 this::isLoaded);
         visibleCatalog = new VisibleCatalog(lease, flags);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
+        damageReports = services.replicatedFiles().addDamageListener(monitor::reportDamage);
         reporter = new ReplicationReporter(services, catalogFiles, monitor, lease::getSnapshot);
         roles = new MaintenanceRoles(services);
         ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter, roles);
@@ -241,6 +244,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     @Override
     public void close() {
+        damageReports.close();
         tasks.forEach(BackgroundTask::close);
         lease.close();
         if (services.membership().isConnected()) {

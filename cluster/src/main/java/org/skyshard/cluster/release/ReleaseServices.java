@@ -1,6 +1,8 @@
 package org.skyshard.cluster.release;
 
 import com.google.common.collect.Iterables;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -14,6 +16,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.Lane;
@@ -33,8 +36,22 @@ public record ReleaseServices(
         RemoteFiles remoteFiles,
         FileFetcher fetcher,
         ReplicatedFiles replicatedFiles) {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
     public ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
         return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
+    }
+
+    /** Makes a worker checksum its replica of a release's file. */
+    public void reportDamagedFile(NodeInfo worker, String fileName) {
+        try {
+            var _ = createReplicaStub(worker)
+                    .withDeadlineAfter(REPORT_TIMEOUT)
+                    .reportDamagedFile(
+                            FileReferenceMessage.newBuilder().setName(fileName).build());
+        } catch (StatusRuntimeException _) {
+            // The worker's scrub finds the damage instead.
+        }
     }
 
     /** Returns the registered nodes among {@code nodeIds} other than this one, resolving each only when it is reached. */

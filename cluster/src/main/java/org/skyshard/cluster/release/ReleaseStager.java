@@ -12,9 +12,11 @@ import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.PendingSwitch;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.rpc.NodeCalls;
@@ -194,6 +196,12 @@ final class ReleaseStager {
                 .toList();
     }
 
+    private static boolean hasPendingDrop(CatalogSnapshot snapshot, ReleaseRecord release) {
+        PendingSwitch pending = snapshot.catalog().getPendingSwitch();
+        return pending.getReleaseName().equals(release.getName())
+                && pending.getState().equals(ReleaseState.DROPPING.name());
+    }
+
     private static boolean isStaged(CatalogSnapshot snapshot, ReleaseManifest manifest) {
         ReleaseRecord release = snapshot.findByName(manifest.getName())
                 .filter(found -> found.getDirectory().equals(manifest.getDirectory()))
@@ -204,7 +212,8 @@ final class ReleaseStager {
                         "the load of release " + manifest.getName() + " was dropped or completed by another command"));
         if (!manifest.getParentHash().isEmpty()
                 && snapshot.findByHash(manifest.getParentHash())
-                        .filter(parent -> CatalogSnapshot.getState(parent) != ReleaseState.DROPPING)
+                        .filter(parent -> CatalogSnapshot.getState(parent) != ReleaseState.DROPPING
+                                && !hasPendingDrop(snapshot, parent))
                         .isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
@@ -221,6 +230,7 @@ final class ReleaseStager {
             try {
                 NodeInfo worker = services.membership()
                         .findNode(workerId)
+                        .filter(node -> node.role() == NodeRole.WORKER)
                         .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "the worker is down"));
                 return NodeCalls.callWhileRegistered(
                         services.membership(),

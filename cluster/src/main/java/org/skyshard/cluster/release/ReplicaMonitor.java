@@ -87,6 +87,15 @@ final class ReplicaMonitor {
                 REFRESH_TIMEOUT, _ -> ReplicaStatusRequest.newBuilder().setRefresh(true));
     }
 
+    /** Makes the workers checksum a release's file that a read on this coordinator found damaged. Does not block. */
+    void reportDamage(String fileName) {
+        if (fileName.startsWith(CatalogStore.RELEASES_DIRECTORY + "/")) {
+            services.membership()
+                    .getWorkers()
+                    .forEach(worker -> Thread.startVirtualThread(() -> services.reportDamagedFile(worker, fileName)));
+        }
+    }
+
     private PollResult sendRequests(Duration timeout, Function<NodeInfo, ReplicaStatusRequest.Builder> requests) {
         PollResult previous = lastResult;
         Map<NodeInfo, ReplicaStatus> statuses = Concurrency.mapInParallel(

@@ -1,6 +1,7 @@
 package org.skyshard.cluster.release;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,13 @@ final class ReplicationManager {
                 ReleasePlan plan = plansByHash.computeIfAbsent(
                         release.getManifestHash(),
                         _ -> new ReleasePlan(new MovePlanner(catalogFiles.loadUnitBytes(release), repairDelay)));
-                boolean rebalancingSuspended = CatalogSnapshot.getState(release) == ReleaseState.DROPPING
+                // A dropped release may be read for hours, so it still leaves a draining worker.
+                boolean rebalancingSuspended = (CatalogSnapshot.getState(release) == ReleaseState.DROPPING
+                                && Collections.disjoint(
+                                        catalogFiles
+                                                .loadPlacement(release.getPlacement())
+                                                .getWorkerIds(),
+                                        drainingIds))
                         || plansByHash.values().stream()
                                 .anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
                 ReplicaIndex index = poll.getIndex(release);

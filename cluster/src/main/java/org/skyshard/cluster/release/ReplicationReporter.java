@@ -109,6 +109,9 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
             SortedMap<String, WorkerReplication.Builder> workers = new TreeMap<>();
             liveWorkers.forEach(worker -> getWorker(workers, worker.id())
                     .setLive(true)
+                    .setReadOnly(poll.statuses()
+                            .getOrDefault(worker, ReplicaStatus.getDefaultInstance())
+                            .getReadOnly())
                     .setUnresponsive(!poll.statuses().containsKey(worker)));
             snapshot.catalog()
                     .getDrainingWorkerIdsList()

@@ -5,7 +5,6 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +23,6 @@ import org.skyshard.common.io.IoClass;
 /** Restores the missing and damaged files of a replica from peers, at the rate that both disks' schedulers allow. Thread-safe. */
 final class ReplicaFetcher {
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
     private final ReleaseServices services;
     private final Consumer<String> invalidationListener;
@@ -102,7 +100,7 @@ final class ReplicaFetcher {
                     throw failure;
                 }
                 if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                    reportDamage(source, file);
+                    services.reportDamagedFile(source, file.name());
                 }
                 lastFailure = " (" + source.id() + ": " + failure.getMessage() + ")";
             } finally {
@@ -122,16 +120,6 @@ final class ReplicaFetcher {
 
     private synchronized void releaseSource(NodeInfo source) {
         activeSourceIds.remove(source.id());
-    }
-
-    private void reportDamage(NodeInfo source, FileInfo file) {
-        try {
-            var _ = services.createReplicaStub(source)
-                    .withDeadlineAfter(REPORT_TIMEOUT)
-                    .reportDamagedFile(file.toMessage());
-        } catch (StatusRuntimeException _) {
-            // The source's scrub finds the damage instead.
-        }
     }
 
     /** Waits in short steps, so that a low rate limit neither delays a cancellation nor looks like a stall. */

@@ -3,7 +3,10 @@ package org.skyshard.cluster.replica;
 import java.util.function.IntConsumer;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One file of a replica on this worker, and what is known of its contents. Thread-safe. */
 final class ReplicaFile {
@@ -17,9 +20,17 @@ final class ReplicaFile {
         MISSING
     }
 
+    /** An empty file with this suffix marks a damaged file, whose size would make it count as verified after a restart. */
+    static final String MARKER_SUFFIX = ".damaged";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
+
     private final LocalFileStore store;
     private final FileInfo info;
     private volatile State state;
+
+    /** Guarded by {@code this}. */
+    private boolean hasMarker;
 
     ReplicaFile(LocalFileStore store, FileInfo info) {
         this.store = store;
@@ -55,6 +66,7 @@ final class ReplicaFile {
             // Otherwise the file was replaced or reported during the read.
             if (state == previous) {
                 state = intact ? State.VERIFIED : State.DAMAGED;
+                updateMarker();
             }
         }
         return intact;
@@ -71,5 +83,26 @@ final class ReplicaFile {
 
     synchronized void markVerified() {
         state = State.VERIFIED;
+        updateMarker();
+    }
+
+    /** Records that an earlier process has left a marker. */
+    synchronized void adoptMarker() {
+        hasMarker = true;
+        var _ = markSuspect();
+    }
+
+    private void updateMarker() {
+        boolean isDamaged = state == State.DAMAGED;
+        try {
+            if (isDamaged && !hasMarker) {
+                store.writeFile(info.name() + MARKER_SUFFIX, new byte[0]);
+            } else if (!isDamaged && hasMarker) {
+                store.deleteByPrefix(info.name() + MARKER_SUFFIX);
+            }
+            hasMarker = isDamaged;
+        } catch (SkyshardException failure) {
+            LOG.warn("cannot update the damage marker of {}: {}", info.name(), failure.getMessage());
+        }
     }
 }

@@ -123,7 +123,13 @@ final class ReplicaInventory {
                 addReplica(unit).setAssigned(false);
             }
         }
-        unassignedNames.forEach(services.files()::deleteByPrefix);
+        for (String name : unassignedNames) {
+            Optional.of(name)
+                    .filter(_ -> name.endsWith(ReplicaFile.MARKER_SUFFIX))
+                    .flatMap(_ -> findFile(name.substring(0, name.length() - ReplicaFile.MARKER_SUFFIX.length())))
+                    .ifPresentOrElse(
+                            ReplicaFile::adoptMarker, () -> services.files().deleteByPrefix(name));
+        }
     }
 
     /** Deletes a replica, unless it has been assigned here again. */

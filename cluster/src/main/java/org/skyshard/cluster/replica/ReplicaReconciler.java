@@ -147,7 +147,8 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
         if (request.hasCopyHints() && copies.updateHints(request.getCopyHints())) {
             task.requestRun();
         }
-        ReplicaStatus.Builder status = ReplicaStatus.newBuilder();
+        ReplicaStatus.Builder status =
+                ReplicaStatus.newBuilder().setReadOnly(services.files().isReadOnly());
         inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
         long fingerprint = Hashing.farmHashFingerprint64()
                 .hashBytes(status.build().toByteArray())
@@ -156,7 +157,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
             status.clearReleases();
         }
         return status.setFingerprint(fingerprint)
-                .setAvailableBytes(services.files().getRepairBytes())
+                .setAvailableBytes(status.getReadOnly() ? 0 : services.files().getRepairBytes())
                 .setHasPendingCopies(copies.hasPendingCopies())
                 .setCopiedBytes(copies.getCopiedBytes())
                 .build();
@@ -232,8 +233,10 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
                 inventory.getReplicas().forEach(replica -> replica.setAssigned(false));
             }
         }
-        catalogFiles.evictUnreferenced(latest);
-        store.deleteDroppedDirectories(latest, services.files()).forEach(this::invalidateFile);
+        if (!services.files().isReadOnly()) {
+            catalogFiles.evictUnreferenced(latest);
+            store.deleteDroppedDirectories(latest, services.files()).forEach(this::invalidateFile);
+        }
         boolean complete = true;
         for (ReleaseRecord release : latest.listCompleteReleases()) {
             complete &= updateInventory(release);

@@ -35,6 +35,7 @@ import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 
@@ -71,6 +72,10 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     @Override
     public void verifyReplicas(ReleaseRecord release, StreamObserver<VerifyReplicasResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
+            if (CatalogSnapshot.getState(release) == ReleaseState.LOADING
+                    && services.files().isReadOnly()) {
+                throw new SkyshardException(ErrorCode.UNAVAILABLE, "no disk of the worker is writable");
+            }
             ReplicaInventory inventory = new ReplicaInventory(
                     services,
                     catalogFiles,

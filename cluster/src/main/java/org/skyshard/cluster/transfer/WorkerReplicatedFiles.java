@@ -36,6 +36,7 @@ import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.ReadFileRequest;
@@ -334,6 +335,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return nodeIds.stream()
                 .map(membership::findNode)
                 .flatMap(Optional::stream)
+                .filter(node -> node.role() == NodeRole.WORKER)
                 .toList();
     }
 

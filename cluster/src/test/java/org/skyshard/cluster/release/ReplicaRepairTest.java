@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,9 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.DegradedUnit;
+import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.rpc.GrpcChannels;
@@ -252,6 +258,61 @@ class ReplicaRepairTest {
                         .getReleaseCatalog()
                         .beginLoad("DR1", new LoadRecord("releases/other", new byte[0])))
                 .hasMessageContaining("release dr1 already exists");
+    }
+
+    @Test
+    void repairsDamageThatCoordinatorReadsAndRemembersItAcrossRestart() throws IOException {
+        startCluster(2, 2, Map.of());
+        FileInfo file = CatalogFiles.describeFile(manifest.getUnitFiles(0).getFirst());
+        cluster.stopNode("worker-1");
+        cluster.corruptFile("worker-0", file.name());
+        assertThatThrownBy(() -> cluster.getNode("coordinator-0")
+                        .getReplicatedFiles()
+                        .readFile(new FileReference(file, List.of("worker-0"))))
+                .hasMessageContaining("damaged");
+        Path marker = directory.resolve("worker-0/files").resolve(file.name() + ".damaged");
+        waitUntil(() -> Files.exists(marker));
+
+        cluster.stopNode("worker-0");
+        cluster.startNode("worker-0");
+        assertThat(fetchWorker("worker-0").getMissingUnitCount()).isEqualTo(1);
+        cluster.startNode("worker-1");
+        waitUntil(() -> !Files.exists(marker));
+        assertThat(cluster.getNode("worker-0").getFileStore().computeFileInfo(file.name()))
+                .isEqualTo(file);
+    }
+
+    @Test
+    void drainsDroppedReleaseThatIsStillPinned() throws IOException {
+        startCluster(3, 2, Map.of());
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        try (PinnedRelease pin = catalog.pinReleaseByHash(manifest.getHash())) {
+            assertThat(catalog.dropRelease("dr1", Duration.ZERO)).isFalse();
+            administration.setDraining("worker-0", true);
+            waitUntil(() -> pin.getPlacement().findUnits("worker-0").length == 0);
+        }
+    }
+
+    @Test
+    void refusesToStageValueAddedCatalogWhileDropOfItsParentIsPending() throws IOException {
+        startCluster(2, 2, Map.of());
+        Placement placement = getPlacement();
+        ReleaseManifest dependent = TestReleases.writeRelease(cluster, "pz", placement, 10, manifest.getHash());
+        // No coordinator completes the switch, because a lease with an older version stays valid.
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        catalog.publishRelease("dr1");
+        metadata.commit(new MetadataOperation.Create(
+                LeaseTable.LEASES_PATH + "/paused",
+                LeaseRecord.newBuilder().setDurationMillis(3_600_000).build().toByteArray()));
+        Thread drop = Thread.startVirtualThread(new FutureTask<>(() -> catalog.dropRelease("dr1", Duration.ZERO)));
+        try {
+            waitUntil(() -> new CatalogStore(metadata).readCatalog().catalog().hasPendingSwitch());
+            assertThatThrownBy(() -> catalog.stageRelease(dependent, placement))
+                    .hasMessageContaining("was dropped during the load");
+        } finally {
+            drop.interrupt();
+        }
     }
 
     @Test

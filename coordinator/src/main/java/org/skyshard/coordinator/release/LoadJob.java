@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.PinnedRelease;
@@ -235,9 +237,14 @@ final class LoadJob {
         }
     }
 
-    /** A value-added catalog is stored wherever its parent is, also on a draining worker. */
+    /** Returns the workers that can store files. A value-added catalog is stored wherever its parent is, also on a draining one. */
     private List<NodeInfo> listCandidates() {
-        return source.getParent() == null ? catalog.getPlacementWorkers() : membership.getWorkers();
+        Set<String> readOnlyIds = catalog.getReplicationReport().getWorkersList().stream()
+                .filter(WorkerReplication::getReadOnly)
+                .map(WorkerReplication::getId)
+                .collect(Collectors.toSet());
+        return (source.getParent() == null ? catalog.getPlacementWorkers() : membership.getWorkers())
+                .stream().filter(worker -> !readOnlyIds.contains(worker.id())).toList();
     }
 
     /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */

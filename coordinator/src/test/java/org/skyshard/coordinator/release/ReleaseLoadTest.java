@@ -423,6 +423,20 @@ class ReleaseLoadTest {
     }
 
     @Test
+    void exportsDescriptionWithControlCharacter(@TempDir Path input) throws IOException {
+        Files.writeString(input.resolve("a.csv"), formatRows(0, 10));
+        LoadRequest request = createRequest(input, "described");
+        Path manifest = Path.of(request.manifest());
+        Files.writeString(
+                manifest, Files.readString(manifest).replace("name: t,", "name: t, description: \"a\\x01b\","));
+        cluster.getReleases().startLoad(request);
+        var _ = cluster.readRelease("described");
+        try (ReleaseContents contents = cluster.getReleases().openRelease("described")) {
+            assertThat(contents.planExport().manifest()).contains("description: \"a\\x01b\"");
+        }
+    }
+
+    @Test
     void droppingCancelsALoad() throws IOException {
         AtomicBoolean dropped = new AtomicBoolean();
         cluster.setUnitListener((_, phase) -> {

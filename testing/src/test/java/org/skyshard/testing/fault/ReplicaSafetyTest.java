@@ -201,6 +201,24 @@ class ReplicaSafetyTest {
     }
 
     @Test
+    void loadsWithoutWorkerWhoseDiskIsNotWritable() throws IOException {
+        startCluster(4, 2);
+        cluster.stopNodes("worker-0");
+        cluster.restartNode("worker-0", Map.of("disk.timeout", "6s"));
+        Path temporaryDirectory = cluster.getNode("worker-0").getDataDirectory().resolve("tmp");
+        await().ignoreExceptions().until(() -> {
+            LocalFileStore.deleteTree(temporaryDirectory);
+            return Files.createFile(temporaryDirectory) != null;
+        });
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(runClusterCommand("health").errorOutput())
+                        .contains("workers have no writable disk: worker-0"));
+        publishRelease(100, 2);
+        assertThat(client.fetchRows("SELECT COUNT(*) FROM object WHERE ra + dec > -100"))
+                .containsExactly(List.of("100"));
+    }
+
+    @Test
     void drainsDeadWorkerThatNoReleaseUses() throws IOException {
         startCluster(3, 3);
         var _ = completeJob(SMALL_QUERY);
