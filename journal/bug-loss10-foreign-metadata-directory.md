@@ -14,6 +14,9 @@ a majority is empty (`StartupChecks`). A forced start skips 1,000 epochs, so tha
 member keeps its log in `replaced/`. The tests also found that a member could report that it had joined, and still return to waiting if
 the leader stopped within 100 ms; joining is now final.
 
+Nodes protect themselves too. A running one sends no request to another store, in which every record would seem deleted, and resumes
+when its own returns. A worker's directory records its cluster, and is refused by another (`DirectoryIdentityTest.usesNoStoreButItsOwn`).
+
 **Cost.** After a majority has lost its disks, the store needs `metadata force-start`; it used to start by itself. If every member
 starts from an old copy, nothing can notice until a newer directory returns while it is still ahead.
 

@@ -120,6 +120,7 @@ public class ClusterRuntime implements AutoCloseable {
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.
             retryUntilAvailable(this::awaitFreeId);
+            disks.joinCluster(retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)));
             startReleaseComponents();
         } catch (RuntimeException failure) {
             close();

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -25,8 +27,9 @@ import org.slf4j.LoggerFactory;
  * The coordinator or worker that uses a data directory, stored in it as one line with a checksum.
  *
  * @param directoryId random, so that it tells a restart from another node with the same {@code nodeId}
+ * @param clusterId see {@code NodeRegistration.readClusterId}; 0 until the node has reached the metadata store
  */
-public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId) {
+public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId, long clusterId) {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryIdentity.class);
     private static final String FILE_NAME = "skyshard-node";
 
@@ -72,17 +75,37 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
                             + role.getLowerCaseName() + " " + nodeId + "; correct --dir or --id, or delete " + file
                             + " to give the directory to this node");
         });
-        DirectoryIdentity identity =
-                new DirectoryIdentity(role, nodeId, UUID.randomUUID().toString());
+        return new DirectoryIdentity(role, nodeId, UUID.randomUUID().toString(), 0).storeIdentity(directory);
+    }
+
+    /** Returns this identity with {@code newClusterId}, stored in {@code directory}. Refuses the replicas of another cluster. */
+    DirectoryIdentity joinCluster(Path directory, long newClusterId) {
+        if (clusterId == newClusterId) {
+            return this;
+        }
+        if (clusterId != 0 && findWorkerId(directory).isPresent()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    directory + " holds replicas of the cluster created at " + Instant.ofEpochMilli(clusterId)
+                            + ", but the metadata store is that of a cluster created at "
+                            + Instant.ofEpochMilli(newClusterId)
+                            + "; correct --dir, --metadata or the members' directories, or delete "
+                            + directory.resolve(FILE_NAME) + " to give the directory to this cluster");
+        }
+        return new DirectoryIdentity(role, nodeId, directoryId, newClusterId).storeIdentity(directory);
+    }
+
+    private DirectoryIdentity storeIdentity(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
         try {
-            DurableFiles.writeString(file, identity.formatLine());
+            DurableFiles.writeString(file, formatLine());
         } catch (IOException failure) {
             if (!LocalFileStore.isDiskFull(failure)) {
                 throw LocalFileStore.convertFailure(file.toString(), failure);
             }
             LOG.warn("cannot write {} until the next start: {}", file, failure.toString());
         }
-        return identity;
+        return this;
     }
 
     /** Returns nothing for a damaged file, which is then replaced. */
@@ -92,8 +115,9 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
             String line = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
             List<String> fields = Splitter.on(' ').splitToList(line);
             return Stream.of(NodeRole.values())
-                    .filter(_ -> fields.size() == 4)
-                    .map(role -> new DirectoryIdentity(role, fields.get(1), fields.get(2)))
+                    .filter(_ -> fields.size() == 5 && Longs.tryParse(fields.get(3)) != null)
+                    .map(role ->
+                            new DirectoryIdentity(role, fields.get(1), fields.get(2), Long.parseLong(fields.get(3))))
                     .filter(identity -> identity.formatLine().equals(line))
                     .findFirst();
         } catch (IOException failure) {
@@ -115,7 +139,7 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     }
 
     private String formatLine() {
-        String fields = role.getLowerCaseName() + " " + nodeId + " " + directoryId;
+        String fields = role.getLowerCaseName() + " " + nodeId + " " + directoryId + " " + clusterId;
         return fields + " " + Hashing.crc32c().hashString(fields, ISO_8859_1) + "\n";
     }
 }

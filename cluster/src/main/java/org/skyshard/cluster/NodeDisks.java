@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
@@ -26,13 +28,13 @@ final class NodeDisks implements Subscription {
 
     private final List<DataDirectory> directories = new ArrayList<>();
     private final Deque<Subscription> resources = new ArrayDeque<>();
-    private final DirectoryIdentity identity;
+    private final Map<Path, DirectoryIdentity> identities = new LinkedHashMap<>();
     private int configuredCount = 1;
 
     /** An extra directory that cannot be used is left out, so that a worker with a failed disk starts. */
     NodeDisks(NodeConfiguration configuration) {
         try {
-            identity = addDirectory(configuration.dataDirectory(), configuration.role(), configuration.id());
+            addDirectory(configuration.dataDirectory(), configuration.role(), configuration.id());
             if (configuration.role() == NodeRole.WORKER) {
                 Splitter.on(',')
                         .trimResults()
@@ -53,7 +55,12 @@ final class NodeDisks implements Subscription {
 
     /** Returns the identity of the main directory. */
     DirectoryIdentity getIdentity() {
-        return identity;
+        return identities.values().iterator().next();
+    }
+
+    /** Records the cluster in each directory, and refuses one with the replicas of another. */
+    void joinCluster(long clusterId) {
+        identities.replaceAll((path, identity) -> identity.joinCluster(path, clusterId));
     }
 
     List<DataDirectory> getDirectories() {
@@ -106,11 +113,11 @@ final class NodeDisks implements Subscription {
         }
     }
 
-    private DirectoryIdentity addDirectory(Path path, NodeRole role, String nodeId) {
+    private void addDirectory(Path path, NodeRole role, String nodeId) {
         DirectoryIdentity.checkForeignFiles(path);
         resources.push(DirectoryLock.lockDirectory(path));
         DirectoryIdentity claimed = DirectoryIdentity.claimDirectory(path, role, nodeId);
         directories.add(new DataDirectory(path).prepareDirectories());
-        return claimed;
+        identities.put(path, claimed);
     }
 }

@@ -2,6 +2,7 @@ package org.skyshard.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
@@ -112,6 +115,32 @@ class DirectoryIdentityTest {
                             store.getValue("/nodes/worker-0").orElseThrow().data()))
                     .isEqualTo(restarted);
         }
+    }
+
+    @Test
+    void usesNoStoreButItsOwn() throws IOException {
+        MetadataStore store = cluster.startNode("worker-0").getMetadataStore();
+        cluster.startNode("worker-1");
+        cluster.stopNode("worker-1");
+        createFile("worker-1/files/replica");
+        cluster.stopMetadata();
+        Files.move(directory.resolve("metadata"), directory.resolve("volume"));
+        cluster.startMetadata();
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThatThrownBy(() -> store.listChildren("/nodes"))
+                        .hasMessageContaining("serve an empty store instead of the store created at"));
+        assertThatThrownBy(() -> cluster.startNode("worker-1"))
+                .hasMessageContaining("holds replicas of the cluster created at");
+
+        cluster.stopMetadata();
+        LocalFileStore.deleteTree(directory.resolve("metadata"));
+        Files.move(directory.resolve("volume"), directory.resolve("metadata"));
+        cluster.startMetadata();
+        cluster.startNode("worker-1");
+        await().atMost(Duration.ofSeconds(60))
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(store.listChildren("/nodes")).containsExactly("worker-0", "worker-1"));
+        assertThat(cluster.getNode("worker-0").getMembership().isConnected()).isTrue();
     }
 
     @Test

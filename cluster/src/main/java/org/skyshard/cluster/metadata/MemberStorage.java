@@ -59,6 +59,7 @@ public final class MemberStorage {
     /** Keeps the newer side of an interrupted catch-up and returns its position. ZooKeeper must not be running. */
     MemberState recoverState() throws IOException {
         checkOwnership();
+        LocalFileStore.syncPath(root.resolve(".."));
         LocalFileStore.deleteTree(backupScratch);
         MemberState state = DataDirectoryRecovery.recoverDirectory(current, damaged);
         if (state.getLastZxid() < 0 && !state.getDamaged() && !Files.exists(previous)) {

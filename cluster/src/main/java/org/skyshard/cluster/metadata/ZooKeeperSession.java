@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -15,6 +16,7 @@ import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.security.NodeCredentials;
@@ -24,6 +26,9 @@ import org.skyshard.common.SkyshardException;
 /**
  * A connection to ZooKeeper. Curator replaces expired sessions; requests use the plain client, because Curator would
  * resend a commit whose outcome is unknown. Thread-safe.
+ *
+ * <p>It sends no request to another store than the first that it used, such as the empty one of members that started without their
+ * volumes: its caller would take every record for deleted.
  *
  * <p>Virtual threads never call the client. Its heartbeat thread shares locks with callers, and behind a virtual thread
  * that waits for a carrier it would stall until the session of an overloaded node expired.
@@ -46,6 +51,12 @@ final class ZooKeeperSession implements AutoCloseable {
     private final CuratorFramework curator;
     private final ForkJoinPool requestThreads =
             new ForkJoinPool(MAX_REQUEST_THREADS, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private final AtomicLong storeId = new AtomicLong(StoreIdentity.UNUSED);
+
+    /** A client object has one session, which only one store knows. */
+    private volatile @Nullable ZooKeeper verifiedClient;
+
+    private volatile boolean storeReplaced;
     private volatile boolean closed;
 
     ZooKeeperSession(
@@ -75,7 +86,10 @@ final class ZooKeeperSession implements AutoCloseable {
                 .zookeeperFactory((connectString, timeoutMillis, watcher, _) ->
                         new ZooKeeper(connectString, timeoutMillis, watcher, false, selector, configuration))
                 .build();
-        curator.getConnectionStateListenable().addListener((_, state) -> stateListener.accept(state));
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            storeReplaced = false;
+            stateListener.accept(state);
+        });
         curator.start();
     }
 
@@ -84,18 +98,19 @@ final class ZooKeeperSession implements AutoCloseable {
     }
 
     boolean isConnected() {
-        return !closed && curator.getZookeeperClient().isConnected();
+        return !closed && !storeReplaced && curator.getZookeeperClient().isConnected();
     }
 
     /** Sends a request at most once. A {@link SkyshardException} of this method means that it was not sent. */
     <T> T sendOnce(Request<T> request) throws KeeperException, InterruptedException {
-        if (!Concurrency.waitUntil(() -> closed || isConnected(), CONNECTION_TIMEOUT) || closed) {
+        if (!Concurrency.waitUntil(() -> closed || curator.getZookeeperClient().isConnected(), CONNECTION_TIMEOUT)
+                || closed) {
             throw createUnavailableException(null);
         }
         if (!Thread.currentThread().isVirtual()) {
-            return request.send(getClient());
+            return request.send(getVerifiedClient());
         }
-        FutureTask<T> task = new FutureTask<>(() -> request.send(getClient()));
+        FutureTask<T> task = new FutureTask<>(() -> request.send(getVerifiedClient()));
         requestThreads.execute(task);
         try {
             // After an interruption the request could otherwise be sent later than the caller's next one.
@@ -143,6 +158,27 @@ final class ZooKeeperSession implements AutoCloseable {
         closed = true;
         curator.close();
         selector.close();
+    }
+
+    private ZooKeeper getVerifiedClient() throws KeeperException, InterruptedException {
+        ZooKeeper client = getClient();
+        if (client != verifiedClient) {
+            Stat barrier = client.exists(ZooKeeperStore.BARRIER_PATH, false);
+            long currentId = barrier == null ? StoreIdentity.UNUSED : barrier.getCtime();
+            storeId.compareAndSet(StoreIdentity.UNUSED, currentId);
+            storeReplaced = currentId != storeId.get();
+            if (storeReplaced) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the metadata members at " + addresses + " serve " + StoreIdentity.describeStore(currentId)
+                                + " instead of " + StoreIdentity.describeStore(storeId.get())
+                                + "; correct their --dir, or restart this node after a restore");
+            }
+            if (barrier != null) {
+                verifiedClient = client;
+            }
+        }
+        return client;
     }
 
     private ZooKeeper getClient() {

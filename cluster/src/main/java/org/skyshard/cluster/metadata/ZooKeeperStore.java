@@ -98,6 +98,18 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 .orElse(0L));
     }
 
+    /** Creates an empty entry unless it exists, and returns the time at which the store created it. */
+    public long createAndGetCreationMillis(String path) {
+        return session.sendIdempotent(client -> {
+            Stat stat = client.exists(path, false);
+            if (stat == null) {
+                stat = new Stat();
+                client.create(path, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, stat);
+            }
+            return stat.getCtime();
+        });
+    }
+
     /** Returns the data of the children of {@code path}, each of which must be under 1 kB, with few requests. */
     public List<byte[]> readChildren(String path) {
         List<Op> reads = listChildren(path).stream()

@@ -80,6 +80,11 @@ public final class NodeRegistration implements Subscription {
         }
     }
 
+    /** Returns the time of the cluster's first registration. Unlike the ID of its store, a restore keeps it. */
+    public static long readClusterId(ZooKeeperStore store) {
+        return store.createAndGetCreationMillis(NODES_PATH);
+    }
+
     private static boolean isPredecessor(byte[] entryData, NodeInfo node, String directoryId) {
         NodeMessage entry = NodeInfo.parseMessage(entryData);
         return entry.getDirectoryId().isEmpty()
