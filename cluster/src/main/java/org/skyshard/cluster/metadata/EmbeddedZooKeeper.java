@@ -22,9 +22,11 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -59,6 +61,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final Peer peer;
     private final FailStopTransactionLog log;
     private volatile boolean hasServed;
+    private volatile @Nullable ShutdownRecord shutdown;
 
     /** Returns once the data is loaded and the election has begun. */
     EmbeddedZooKeeper(MemberConfiguration member, Path dataDirectory) throws IOException {
@@ -101,8 +104,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             };
         }
         try {
-            return MemberState.newBuilder()
-                    .setPhase(phase)
+            MemberState.Builder state = MemberState.newBuilder();
+            ShutdownRecord record = shutdown;
+            if (record != null && record.getEpoch() == peer.getAcceptedEpoch()) {
+                state.setShutdown(record);
+            }
+            return state.setPhase(phase)
                     .setEpoch(peer.getCurrentEpoch())
                     .setLastZxid(peer.getLastProcessedZxid())
                     .setStoreId(StoreIdentity.readStoreId(peer.getDatabase().getDataTree()))
@@ -110,6 +117,22 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
+    }
+
+    /** Keeps {@code record} if this member loses its quorum within {@code timeout}. */
+    void recordShutdown(ShutdownRecord record, Duration timeout) {
+        if (Concurrency.waitUntil(() -> peer.getPeerState() == QuorumPeer.ServerState.LOOKING, timeout)) {
+            shutdown = record;
+        }
+    }
+
+    /** Returns the final position of this run, which must be closed. */
+    ShutdownRecord describeShutdown(int memberIndex) {
+        return ShutdownRecord.newBuilder()
+                .setMemberIndex(memberIndex)
+                .setEpoch(getState().getEpoch())
+                .setLastZxid(log.getSyncedZxid())
+                .build();
     }
 
     /**

@@ -30,6 +30,7 @@ import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.security.NodeCredentials;
@@ -95,6 +96,17 @@ public final class MemberClient implements AutoCloseable {
         return Futures.inCompletionOrder(members.stream()
                 .map(member -> createFutureStub(member, timeout).updateFlag(request))
                 .toList());
+    }
+
+    /** Sends {@code record} to the members at {@code indexes}. Without it they only wait for more members. */
+    void reportShutdown(List<Integer> indexes, ShutdownRecord record, Duration timeout) {
+        var _ = Concurrency.mapInParallel(indexes, index -> {
+            try {
+                return createStub(members.get(index), timeout).recordShutdown(record);
+            } catch (StatusRuntimeException _) {
+                return EmptyMessage.getDefaultInstance();
+            }
+        });
     }
 
     /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */

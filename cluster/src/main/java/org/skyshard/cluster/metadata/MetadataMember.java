@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -25,6 +26,7 @@ import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.common.SkyshardException;
@@ -45,6 +47,7 @@ public final class MetadataMember implements AutoCloseable {
     private static final Duration FORCE_DURATION = Duration.ofSeconds(30);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
 
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration LOG_DELAY = Duration.ofSeconds(3);
     private static final Duration MEMBERSHIP_CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -134,10 +137,12 @@ public final class MetadataMember implements AutoCloseable {
     public void close() {
         membershipCheck.close();
         supervisor.close();
-        server.close();
         EmbeddedZooKeeper running = zooKeeper;
+        List<MemberState> states = isServing() ? client.fetchStates(SHUTDOWN_TIMEOUT) : List.of();
+        server.close();
         if (running != null) {
             running.close();
+            reportShutdown(running, states);
         }
         client.close();
         directoryLock.close();
@@ -175,6 +180,22 @@ public final class MetadataMember implements AutoCloseable {
             }
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
+        }
+    }
+
+    /** If this member was needed for the quorum, lets the others accept its vote again without the unreachable members. */
+    private void reportShutdown(EmbeddedZooKeeper stopped, List<MemberState> states) {
+        ShutdownRecord record = stopped.describeShutdown(configuration.index());
+        List<Integer> otherIndexes = IntStream.range(0, states.size())
+                .filter(index -> index != configuration.index() && StartupChecks.isReachable(states.get(index)))
+                .boxed()
+                .toList();
+        if (!stopped.isRunning()
+                && otherIndexes.size() == states.size() / 2
+                && StartupPolicy.findLeader(states)
+                        .filter(leader -> leader.getEpoch() == record.getEpoch())
+                        .isPresent()) {
+            client.reportShutdown(otherIndexes, record, SHUTDOWN_TIMEOUT.multipliedBy(2));
         }
     }
 
@@ -332,6 +353,15 @@ public final class MetadataMember implements AutoCloseable {
                 forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
                 return EmptyMessage.getDefaultInstance();
             });
+        }
+
+        @Override
+        public void recordShutdown(ShutdownRecord request, StreamObserver<EmptyMessage> observer) {
+            EmbeddedZooKeeper running = zooKeeper;
+            if (running != null && running.hasServed()) {
+                running.recordShutdown(request, SHUTDOWN_TIMEOUT);
+            }
+            RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
         }
 
         @Override

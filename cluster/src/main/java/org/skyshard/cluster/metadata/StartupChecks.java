@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownRecord;
 
 /**
  * The conditions under which a metadata member must neither vote nor copy a leader. Each check returns a message for the
@@ -72,7 +73,7 @@ final class StartupChecks {
         int quorumSize = states.size() / 2 + 1;
         List<MemberState> reachable =
                 states.stream().filter(StartupChecks::isReachable).toList();
-        if (reachable.size() < (forced ? quorumSize : states.size())) {
+        if (reachable.size() < (forced || followsOrderlyShutdown(states) ? quorumSize : states.size())) {
             return Optional.of("there is no leader, and no answer from "
                     + listMembers(states, state -> !isReachable(state))
                     + "; start every member, or, if one is lost for good, run " + FORCE_COMMAND);
@@ -106,6 +107,29 @@ final class StartupChecks {
                     + ") may lack acknowledged writes; correct their --dir, or accept the loss with " + FORCE_COMMAND);
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns whether the reachable members are those of the last quorum, of which one has stopped in order and returned. The others
+     * have run since without accepting an epoch, and the one that stopped cannot have voted without them. So nothing was
+     * committed after its final position.
+     */
+    private static boolean followsOrderlyShutdown(List<MemberState> states) {
+        return states.stream().filter(MemberState::hasShutdown).anyMatch(witness -> {
+            ShutdownRecord record = witness.getShutdown();
+            MemberState finalPosition = MemberState.newBuilder()
+                    .setEpoch(record.getEpoch())
+                    .setLastZxid(record.getLastZxid())
+                    .build();
+            return states.stream()
+                                    .filter(state -> state.hasShutdown()
+                                            && state.getShutdown().equals(record))
+                                    .count()
+                            >= states.size() / 2
+                    && isReachable(states.get(record.getMemberIndex()))
+                    && states.stream()
+                            .anyMatch(state -> isReachable(state) && LOG_ORDER.compare(state, finalPosition) >= 0);
+        });
     }
 
     static boolean isReachable(MemberState state) {

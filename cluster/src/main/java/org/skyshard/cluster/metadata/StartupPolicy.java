@@ -16,7 +16,7 @@ import org.skyshard.cluster.proto.MemberState;
  *
  * <ul>
  *   <li>If a leader is established, the member copies the leader's state without voting.
- *   <li>Otherwise all members must answer. Only a bare quorum that includes the newest log starts voting. Every vote in
+ *   <li>Otherwise all members must answer, unless the quorum ended with an orderly shutdown. Only a bare quorum that includes the newest log starts voting. Every vote in
  *       it is needed, so the newest log wins; the other members then catch up.
  * </ul>
  *

@@ -136,6 +136,23 @@ class MemberRestartTest extends MemberFixture {
     }
 
     @Test
+    void restartsInTurnWhileOneMemberIsDown() throws IOException {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        members.remove(2).close();
+        // Whichever leads, both the leader and the follower restart.
+        for (int round = 0; round < 2; round++) {
+            createEntry(0, "/jobs/" + round);
+            MemberPhase phase = round % 2 == 0 ? MemberPhase.MEMBER_PHASE_LEADING : MemberPhase.MEMBER_PHASE_FOLLOWING;
+            int index = members.get(0).getState().getPhase() == phase ? 0 : 1;
+            members.remove(index).close();
+            startMembers(index);
+            awaitQuorum();
+        }
+        assertThat(listJobs(1)).containsExactly("0", "1");
+    }
+
+    @Test
     void replacesMemberAtNewAddress() throws IOException {
         acknowledgeWriteAndLoseDisk(false);
         String[] memberAddresses = addresses.split(",");

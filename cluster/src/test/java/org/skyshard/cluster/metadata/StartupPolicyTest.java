@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownRecord;
 
 class StartupPolicyTest {
     private static MemberState createState(MemberPhase phase, long epoch, long lastZxid) {
@@ -51,6 +52,29 @@ class StartupPolicyTest {
                     .usingComparator(StartupPolicy.LOG_ORDER)
                     .isEqualTo(Collections.max(states, StartupPolicy.LOG_ORDER));
         }
+    }
+
+    @Test
+    void votesWithoutAMemberOnlyIfALogReachesTheRecordedShutdown() {
+        MemberState unreachable = MemberState.getDefaultInstance();
+        MemberState survivor = createState(MemberPhase.MEMBER_PHASE_ELECTING, 2, 5);
+        MemberState witness = survivor.toBuilder()
+                .setShutdown(ShutdownRecord.newBuilder()
+                        .setMemberIndex(0)
+                        .setEpoch(2)
+                        .setLastZxid(7))
+                .build();
+        MemberState current = createState(MemberPhase.MEMBER_PHASE_WAITING, 2, 7);
+        MemberState outdated = createState(MemberPhase.MEMBER_PHASE_WAITING, 2, 6);
+        assertThat(StartupPolicy.chooseAction(0, List.of(current, witness, unreachable), false))
+                .isEqualTo(StartupPolicy.Action.VOTE);
+        assertThat(List.of(
+                        StartupPolicy.chooseAction(0, List.of(outdated, witness, unreachable), false),
+                        StartupPolicy.chooseAction(0, List.of(current, survivor, unreachable), false),
+                        StartupPolicy.chooseAction(2, List.of(unreachable, witness, current), false),
+                        StartupPolicy.chooseAction(
+                                0, List.of(current, witness, survivor, unreachable, unreachable), false)))
+                .containsOnly(StartupPolicy.Action.WAIT);
     }
 
     @Test
