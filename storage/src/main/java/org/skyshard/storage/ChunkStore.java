@@ -87,10 +87,13 @@ public final class ChunkStore implements AutoCloseable {
      * worker must hold each key's {@link ReleaseManifest#getIndexUnit}.
      */
     public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {
+        return findRows(manifest, table, keys, new LookupBudget());
+    }
+
+    public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys, LookupBudget budget) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
         int shardCount = manifest.getTableEntry(table).getIndexShardsCount();
-        LookupBudget budget = new LookupBudget();
         Map<Integer, IdIndex> shards = new HashMap<>();
         LongFunction<IdIndex> shardOpener = key -> shards.computeIfAbsent(
                 manifest.getIndexUnit(table, key),

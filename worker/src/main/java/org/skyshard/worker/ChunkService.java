@@ -33,6 +33,7 @@ import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 import org.skyshard.exchange.task.ExecutionThreads;
+import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.release.RowLocation;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 
@@ -66,7 +67,10 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         RpcErrors.sendResponse(observer, () -> {
             Map<Integer, ChunkRows.Builder> chunks = new TreeMap<>();
             for (RowLocation location : storage.findRows(
-                    request.getManifestHash(), request.getTable(), Longs.toArray(request.getKeysList()))) {
+                    request.getManifestHash(),
+                    request.getTable(),
+                    Longs.toArray(request.getKeysList()),
+                    request.getBulk() ? LookupBudget.createExhausted() : new LookupBudget())) {
                 ChunkRows.Builder rows = chunks.computeIfAbsent(
                                 location.chunkId(),
                                 chunk -> ChunkRows.newBuilder().setChunk(chunk))

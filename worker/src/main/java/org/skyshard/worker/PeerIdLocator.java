@@ -34,7 +34,8 @@ record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases
                             _ -> LocateIdsRequest.newBuilder()
                                     .setManifestHash(manifest.getHash())
                                     .setTable(table)
-                                    .setReturnsKeys(true))
+                                    .setReturnsKeys(true)
+                                    .setBulk(true))
                     .addKeys(key);
         }
         Map<Integer, ChunkRows> rowsByChunk = new HashMap<>();

@@ -104,9 +104,9 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         return store.isDiskBound();
     }
 
-    List<RowLocation> findRows(String manifestHash, String table, long[] keys) {
+    List<RowLocation> findRows(String manifestHash, String table, long[] keys, LookupBudget budget) {
         try {
-            return store.findRows(getManifest(manifestHash), table, keys);
+            return store.findRows(getManifest(manifestHash), table, keys, budget);
         } catch (SkyshardException e) {
             reportFailure(manifestHash, e);
             throw e;

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -137,9 +138,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
                 continue;
             }
             List<String> ids = context.store().listOwnedJobs(formerOwner);
+            boolean hasCrashed = !new PlannedShutdowns(context.metadataStore()).wasStopped(formerOwner);
             ids.stream()
                     .filter(id -> Math.floorMod(id.hashCode(), liveOwners.size()) == localIndex)
-                    .forEach(id -> takeOverJob(id, formerOwner));
+                    .forEach(id -> takeOverJob(id, formerOwner, hasCrashed));
             if (ids.isEmpty()) {
                 context.store().deletePath(JobStore.getOwnerPath(formerOwner));
             }
@@ -152,8 +154,8 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
                 .toList();
     }
 
-    private void takeOverJob(String id, String formerOwner) {
-        JobRecord updated = JobLease.takeOver(context.store(), id, formerOwner, owner);
+    private void takeOverJob(String id, String formerOwner, boolean hasCrashed) {
+        JobRecord updated = JobLease.takeOver(context.store(), id, formerOwner, owner, hasCrashed);
         if (JobStore.isActive(updated) && updated.getOwner().equals(owner)) {
             LOG.info("took over job {} from {} in epoch {}", id, formerOwner, updated.getEpoch());
             context.counters().getCounter("resumed_jobs").increment();

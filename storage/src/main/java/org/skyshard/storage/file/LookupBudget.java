@@ -14,6 +14,13 @@ public final class LookupBudget {
     private final AtomicLong remainingBytes = new AtomicLong(LIMIT_BYTES);
     private final AtomicLong readNanos = new AtomicLong();
 
+    /** Returns a budget all of whose reads queue. */
+    public static LookupBudget createExhausted() {
+        LookupBudget budget = new LookupBudget();
+        budget.remainingBytes.set(0);
+        return budget;
+    }
+
     /** Returns the time spent in reads, whether of the disk or of the page cache. */
     public long getReadNanos() {
         return readNanos.get();

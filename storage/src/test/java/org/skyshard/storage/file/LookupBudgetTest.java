@@ -13,6 +13,11 @@ class LookupBudgetTest {
         assertThat(countUnqueuedReads(1)).isEqualTo(191);
     }
 
+    @Test
+    void queuesEveryReadOfAnExhaustedBudget() {
+        assertThat(LookupBudget.createExhausted().chargeRead(1)).isEqualTo(IoClass.SCAN_DEMAND);
+    }
+
     private static long countUnqueuedReads(int readBytes) {
         LookupBudget budget = new LookupBudget();
         return Stream.generate(() -> budget.chargeRead(readBytes))

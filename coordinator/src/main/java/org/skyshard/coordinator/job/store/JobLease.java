@@ -28,12 +28,17 @@ public record JobLease(JobStore store, QueryKey key) {
 
     /** Starts a new epoch for {@code owner} unless the job has ended or has left {@code formerOwner} already. */
     public static JobRecord takeOver(JobStore store, String id, String formerOwner, String owner) {
+        return takeOver(store, id, formerOwner, owner, true);
+    }
+
+    /** {@code hasCrashed} is false if an operator has stopped {@code formerOwner}, which the job then cannot have caused. */
+    public static JobRecord takeOver(JobStore store, String id, String formerOwner, String owner, boolean hasCrashed) {
         return store.updateRecord(id, record -> {
             if (JobStore.isActive(record.build()) && record.getOwner().equals(formerOwner)) {
                 record.setOwner(owner)
                         .setEpoch(record.getEpoch() + 1)
-                        .setCrashCount(
-                                record.getCrashCount() + (record.getPhase() == JobRecord.Phase.EXECUTING ? 1 : 0));
+                        .setCrashCount(record.getCrashCount()
+                                + (hasCrashed && record.getPhase() == JobRecord.Phase.EXECUTING ? 1 : 0));
             }
         });
     }

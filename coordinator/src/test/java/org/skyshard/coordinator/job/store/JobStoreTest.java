@@ -63,6 +63,14 @@ class JobStoreTest {
     }
 
     @Test
+    void countsNoCrashForAnOwnerThatWasStopped() {
+        local.updateRecord(id, record -> record.setPhase(Phase.EXECUTING));
+        JobRecord record = JobLease.takeOver(local, id, "", "", false);
+        assertThat(record.getEpoch()).isEqualTo(1);
+        assertThat(record.getCrashCount()).isZero();
+    }
+
+    @Test
     void changesACurrentRecordWithoutABarrier() {
         local.updateCurrentRecord(id, record -> record.setRowCount(1));
         assertThat(metadata.barrierCount).hasValue(0);
