@@ -8,3 +8,6 @@
 - **Fix:** `ViewPlan` checks the index. The domain of a subquery that can fail is filtered by the condition under which `CASE` reaches it.
 - **Cost:** None.
 - **Tests:** `RandomFunctionTest`, `subqueries.sql`, `PlanShapeTest.doesNotDoubleThePlanForEachSubquery`.
+- **Follow-up:** A second test found that guards which read earlier subqueries doubled the plan for each branch. They are now omitted at
+  the threshold of CRASH2. The fuzzer found that a rewrite could give the references of a shared relation different columns, which
+  `Relations.mapInputs` now prevents.

@@ -10,3 +10,5 @@
   system.
 - **Cost:** Such result columns now have a UCD, and computed ones the unit `deg`. A personal table of an earlier version has no such UCD.
 - **Tests:** `frames.sql`, `PlanShapeTest.keepsOnlyAnnotationsThatHoldForAllRows`, `QueryErrorsTest`.
+- **Follow-up:** A second test found four more forms: names made unique (`l_2`), a renamed latitude alone, `IN_UNIT` or `CAST`, and a stored
+  `UNION` of two frames. Mixed frames are now marked by the UCD `pos;pos.frame`, which a personal table keeps.

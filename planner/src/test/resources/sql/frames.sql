@@ -74,3 +74,9 @@ SELECT object_id FROM object, (SELECT COORD1(p) AS x, COORD2(p) AS y FROM (SELEC
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object WHERE DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), 176.961291255641, -48.902644338462) <= 0.1 AND DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), ra, dec) < 1e-6
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT l, b AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t WHERE DISTANCE(ra, dec, l, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra, dec, CAST(l AS REAL), CAST(b AS DOUBLE)) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM (SELECT object_id, IN_UNIT(GALACTIC_LONGITUDE(ra, dec), 'rad') AS x, IN_UNIT(GALACTIC_LATITUDE(ra, dec), 'rad') AS y FROM object) t WHERE CONTAINS(POINT(IN_UNIT(x, 'deg'), IN_UNIT(y, 'deg')), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1

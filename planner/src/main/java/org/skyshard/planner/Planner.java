@@ -19,6 +19,7 @@ import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.binding.BoundQuery;
 import org.skyshard.planner.binding.Field;
+import org.skyshard.planner.binding.FieldAnnotations;
 import org.skyshard.planner.binding.QueryBinder;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.Relation;
@@ -103,7 +104,9 @@ public final class Planner {
             while (suffix > 1 && !originalNames.add(key + "_" + suffix)) {
                 suffix = lastSuffixes.merge(key, 1, Integer::sum);
             }
-            columns.add((suffix == 1 ? field : field.withName(field.getName() + "_" + suffix)).toResultColumn());
+            columns.add(
+                    (suffix == 1 ? field : FieldAnnotations.renameField(field, field.getName() + "_" + suffix, fields))
+                            .toResultColumn());
         }
         return columns;
     }

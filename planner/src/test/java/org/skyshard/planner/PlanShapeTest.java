@@ -156,7 +156,10 @@ class PlanShapeTest implements PlanningContext {
         1 | SELECT * FROM object o | CROSS JOIN LATERAL (SELECT AVG(flux) AS x%1$d FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) t%1$d
         200 | SELECT * FROM object o | CROSS JOIN LATERAL (SELECT mjd - o.ra AS x%1$d FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) t%1$d
         200 | SELECT 1 FROM object o WHERE TRUE | AND EXISTS (SELECT 1 FROM visit WHERE airmass < o.flux GROUP BY band HAVING COUNT(*) > %1$d)
-        200 | SELECT 1 FROM object o WHERE TRUE | AND (SELECT COUNT(*) FROM visit WHERE airmass < o.flux) > %1$d
+        200 | SELECT 1 FROM object o ORDER BY ra | , CASE WHEN (SELECT MAX(CAST(flux * 1e9 * d.detection_id AS INTEGER)) FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) > 1 THEN (SELECT MAX(CAST(flux * 1e9 * d.detection_id AS INTEGER)) FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) END
+            400 | SELECT 1 FROM object o WHERE TRUE | AND NOT EXISTS (SELECT MAX(CAST(flux * 1e9 * d.detection_id AS INTEGER)) FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d)
+            200 | SELECT * FROM object o | CROSS JOIN LATERAL (SELECT TOP 1 CAST(flux * 1e9 AS INTEGER) FROM detection d WHERE d.object_id = o.object_id AND visit_id = %1$d) t%1$d
+            200 | SELECT 1 FROM object o WHERE TRUE | AND (SELECT COUNT(*) FROM visit WHERE airmass < o.flux) > %1$d
         """)
     void doesNotDoubleThePlanForEachSubquery(int maximumScanCount, String prefix, String format) {
         String sql = IntStream.rangeClosed(1, 16)
@@ -259,14 +262,28 @@ class PlanShapeTest implements PlanningContext {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
         deg | `` | SELECT ra FROM object UNION ALL SELECT ra FROM visit UNION ALL SELECT NULL
         `` | pos.eq.ra | SELECT ra FROM object UNION ALL SELECT IN_UNIT(ra, 'arcsec') FROM visit
-        `` | `` | SELECT ra FROM object FULL JOIN (SELECT IN_UNIT(ra, 'mas') AS ra FROM visit) v USING (ra)
+        `` | pos.eq.ra | SELECT ra FROM object FULL JOIN (SELECT IN_UNIT(ra, 'mas') AS ra FROM visit) v USING (ra)
         deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         deg | pos.ecliptic.lat | SELECT (SELECT TOP 1 ECLIPTIC_LATITUDE(ra, dec) FROM object)
-        deg | `` | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        deg | pos;pos.frame | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         """)
     void keepsOnlyAnnotationsThatHoldForAllRows(String expectedUnit, String expectedUcd, String sql) {
         ColumnSchema column = new Planner().plan(sql, this).columns().getFirst();
         assertThat(List.of(column.unit(), column.ucd())).containsExactly(expectedUnit, expectedUcd);
+    }
+
+    @Test
+    void keepsTheFrameAndTheLetterCaseOfATablesColumns() {
+        List<ColumnSchema> columns = new Planner()
+                .plan(
+                        "CREATE TABLE mydb.t AS SELECT *, 5 AS B FROM (VALUES (1, 2)) x (l, b), (VALUES (3, 4)) y (l, b)",
+                        this)
+                .columns();
+
+        assertThat(columns).extracting(ColumnSchema::name).containsExactly("l", "b", "l_2", "b_2", "B");
+        assertThat(columns)
+                .extracting(ColumnSchema::ucd)
+                .containsExactly("", "", "pos.galactic.lon", "pos.galactic.lat", "");
     }
 
     @Test

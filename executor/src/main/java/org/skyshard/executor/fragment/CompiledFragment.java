@@ -86,6 +86,10 @@ public final class CompiledFragment implements Fragment {
         return context;
     }
 
+    Stage getStage() {
+        return stage;
+    }
+
     String getSliceTable() {
         return stage.getSliceTable();
     }

@@ -85,7 +85,7 @@ final class PipelineBuilder {
         JoinBuild build = fragment.findSharedBuild(node);
         int probePass = firstPass;
         if (build == null) {
-            build = JoinBuild.create(node, context);
+            build = JoinBuild.create(node, context, fragment.getStage());
             unitBuilds.add(build);
             probePass = Math.max(firstPass, addTree(right, register(build), 0, true) + 1);
         }

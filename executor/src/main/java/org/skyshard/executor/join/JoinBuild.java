@@ -3,6 +3,8 @@ package org.skyshard.executor.join;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.executor.aggregate.clustered.Clusters;
@@ -29,6 +31,12 @@ public final class JoinBuild implements Operator {
     /** Spilling slows a join, and the scans that share its pass, far more than it slows a sort or an aggregate. */
     private static final long GUARANTEED_BYTES = 8 << 20;
 
+    /** More joins in one stage divide the guaranteed and the reused bytes of this many among them. */
+    private static final int MAXIMUM_GUARANTEED_JOIN_COUNT = 8;
+
+    /** Each spilled join needs megabytes of buffers and over 100 files, whatever the budget. */
+    private static final int MAXIMUM_SPILLING_JOIN_COUNT = 128;
+
     private final JoinDefinition definition;
     /** Whether a spilled join may collect the left rows of several slices before it reads the right rows. */
     private final boolean mergesSlices;
@@ -41,16 +49,21 @@ public final class JoinBuild implements Operator {
     private int tableRowCount;
     private @Nullable JoinSpill spill;
 
-    private JoinBuild(PlanNode node, ExecutionContext context, boolean mergesSlices) {
+    private JoinBuild(PlanNode node, ExecutionContext context, int stageJoinCount, boolean mergesSlices) {
         this.mergesSlices = mergesSlices;
-        definition = JoinDefinition.create(node);
+        definition = JoinDefinition.create(node, stageJoinCount);
         this.context = context;
-        memory = new MemoryReservation(context.getMemory(), GUARANTEED_BYTES);
+        memory = new MemoryReservation(context.getMemory(), getShare(GUARANTEED_BYTES));
         rows = new BatchBuilder(definition.rightTypes());
     }
 
     public static JoinBuild create(PlanNode node, ExecutionContext context) {
-        return new JoinBuild(node, context, false);
+        return new JoinBuild(node, context, 1, false);
+    }
+
+    /** Returns a build for one unit of the stage. */
+    public static JoinBuild create(PlanNode node, ExecutionContext context, Stage stage) {
+        return new JoinBuild(node, context, countJoins(stage.getRoot()), false);
     }
 
     /** Returns a build that serves every unit of the stage. */
@@ -60,7 +73,11 @@ public final class JoinBuild implements Operator {
         while (ancestor != node && ancestor.getInputsCount() == 1) {
             ancestor = ancestor.getInputs(0);
         }
-        return new JoinBuild(node, context, stage.getKind() == Stage.Kind.CHUNKS && ancestor == node);
+        return new JoinBuild(
+                node,
+                context,
+                Math.max(1, countJoins(stage.getRoot())),
+                stage.getKind() == Stage.Kind.CHUNKS && ancestor == node);
     }
 
     /** Returns the operator for the left input. The build must be sealed while the probe consumes or finishes a unit. */
@@ -100,7 +117,7 @@ public final class JoinBuild implements Operator {
         table = null;
         rows.clear();
         // The next slice has about as many rows, so moderate arrays are worth keeping.
-        if (rows.getRetainedBytes() > MAXIMUM_REUSED_BYTES) {
+        if (rows.getRetainedBytes() > getShare(MAXIMUM_REUSED_BYTES)) {
             rows = new BatchBuilder(definition.rightTypes());
         }
         memory.forceResize(rows.getRetainedBytes());
@@ -117,6 +134,18 @@ public final class JoinBuild implements Operator {
         memory.close();
     }
 
+    private static int countJoins(PlanNode node) {
+        int count = node.hasJoin() || node.hasNeighborJoin() ? 1 : 0;
+        for (PlanNode input : node.getInputsList()) {
+            count += countJoins(input);
+        }
+        return count;
+    }
+
+    private long getShare(long bytes) {
+        return bytes / Math.ceilDiv(definition.stageJoinCount(), MAXIMUM_GUARANTEED_JOIN_COUNT);
+    }
+
     /** Of the rows with one parent ID, a semi or anti join on that ID alone needs only the first. */
     private Selection selectNeededRows(RowBatch batch) {
         RowBatch.Runs runs = definition.testsOneKey()
@@ -131,6 +160,14 @@ public final class JoinBuild implements Operator {
     }
 
     private void spillRows() {
+        if (definition.stageJoinCount() > MAXIMUM_SPILLING_JOIN_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the " + definition.stageJoinCount()
+                            + " joins and subqueries of one stage exceed the available query memory, whose limit is "
+                            + context.getMemory().getLimitBytes() + " bytes; at most " + MAXIMUM_SPILLING_JOIN_COUNT
+                            + " can spill to disk");
+        }
         JoinSpill files = new JoinSpill(definition.rightTypes(), definition.getRightKeys(), context);
         spill = files;
         Batch batch = rows.build();

@@ -12,27 +12,58 @@ import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 
-/** What the operators need from a Join or NeighborJoin plan node. The keys are empty for a neighbor join. */
+/**
+ * What the operators need from a Join or NeighborJoin plan node. The keys are empty for a neighbor join.
+ *
+ * @param stageJoinCount the number of joins that share one thread's unbudgeted memory
+ */
 public record JoinDefinition(
         PlanNode node,
         JoinType type,
         @Nullable Expression condition,
         List<DataType> leftTypes,
-        List<DataType> rightTypes) {
+        List<DataType> rightTypes,
+        int stageJoinCount) {
     /** An upper estimate of a hash table's or position grid's memory for one row, apart from its keys. */
     private static final int INDEX_BYTES_PER_ROW = 64;
 
+    /** The values in the output batches of all joins of a stage. Each join of a chain copies the columns of all joins before it. */
+    private static final int MAXIMUM_STAGE_VALUE_COUNT = 1 << 22;
+
+    private static final int MINIMUM_PAIR_COUNT = 16;
+
     public static JoinDefinition create(PlanNode node) {
+        return create(node, 1);
+    }
+
+    static JoinDefinition create(PlanNode node, int stageJoinCount) {
         List<DataType> leftTypes = PlanTypes.getOutputTypes(node.getInputs(0));
         List<DataType> rightTypes = PlanTypes.getOutputTypes(node.getInputs(1));
         if (node.hasNeighborJoin()) {
             NeighborJoin join = node.getNeighborJoin();
             return new JoinDefinition(
-                    node, join.getType(), join.hasCondition() ? join.getCondition() : null, leftTypes, rightTypes);
+                    node,
+                    join.getType(),
+                    join.hasCondition() ? join.getCondition() : null,
+                    leftTypes,
+                    rightTypes,
+                    stageJoinCount);
         }
         Join join = node.getJoin();
         return new JoinDefinition(
-                node, join.getType(), join.hasCondition() ? join.getCondition() : null, leftTypes, rightTypes);
+                node,
+                join.getType(),
+                join.hasCondition() ? join.getCondition() : null,
+                leftTypes,
+                rightTypes,
+                stageJoinCount);
+    }
+
+    /** Returns the maximum row count of an output batch. */
+    int getMaximumPairCount() {
+        int columnCount = Math.max(1, leftTypes.size() + rightTypes.size());
+        return Math.clamp(
+                MAXIMUM_STAGE_VALUE_COUNT / stageJoinCount / columnCount, MINIMUM_PAIR_COUNT, Batch.TARGET_ROW_COUNT);
     }
 
     List<Integer> getLeftKeys() {

@@ -1,22 +1,25 @@
 package org.skyshard.executor.join;
 
 import java.util.Arrays;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.operator.Selection;
 
 /** Pairs of row indexes, in arrays that grow up to one batch. */
 final class PairBuffer {
-    static final int MAXIMUM_COUNT = Batch.TARGET_ROW_COUNT;
+    final int maximumCount;
 
     int[] leftRows = {};
     int[] rightRows = {};
     int count;
 
+    PairBuffer(int maximumCount) {
+        this.maximumCount = maximumCount;
+    }
+
     /** Makes room for up to {@code requestedCount} more pairs, and returns how many fit. */
     int reserve(int requestedCount) {
-        int grantedCount = Math.min(requestedCount, MAXIMUM_COUNT - count);
+        int grantedCount = Math.min(requestedCount, maximumCount - count);
         if (count + grantedCount > leftRows.length) {
-            int capacity = Math.min(MAXIMUM_COUNT, 2 * (count + grantedCount));
+            int capacity = Math.min(maximumCount, 2 * (count + grantedCount));
             leftRows = Arrays.copyOf(leftRows, capacity);
             rightRows = Arrays.copyOf(rightRows, capacity);
         }
@@ -42,7 +45,7 @@ final class PairBuffer {
     }
 
     boolean isFull() {
-        return count == MAXIMUM_COUNT;
+        return count == maximumCount;
     }
 
     /** Keeps only the selected pairs. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.executor.api.ExecutionContext;
@@ -26,9 +27,9 @@ public final class PairEmitter {
     private final Operator downstream;
     private final @Nullable ExpressionEvaluator condition;
     private final PairBatch pairs;
-    private final PairBuffer candidates = new PairBuffer();
+    private final PairBuffer candidates;
     /** The output of a LEFT or FULL join: the matches, and the unmatched rows between them. */
-    private final PairBuffer outerPairs = new PairBuffer();
+    private final PairBuffer outerPairs;
 
     private final RowSelection existenceSelection = new RowSelection();
     private Selection leftSelection = existenceSelection;
@@ -48,6 +49,8 @@ public final class PairEmitter {
         Expression residual = definition.condition();
         condition = residual == null ? null : new ExpressionEvaluator(residual);
         pairs = new PairBatch(definition);
+        candidates = new PairBuffer(definition.getMaximumPairCount());
+        outerPairs = new PairBuffer(definition.getMaximumPairCount());
     }
 
     /** Joins a left batch with a table that holds all the right rows. */
@@ -93,7 +96,7 @@ public final class PairEmitter {
     void addRanges(int[] leftRows, int @Nullable [] rightRows, int[] starts, int[] ends, int count) {
         // One match decides a row of a semi or anti join, so short prefixes of all ranges are tested first.
         for (int length = 2;
-                definition.isExistenceJoin() && condition != null && length < PairBuffer.MAXIMUM_COUNT;
+                definition.isExistenceJoin() && condition != null && length < Batch.TARGET_ROW_COUNT;
                 length *= 16) {
             for (int index = 0; index < count; index++) {
                 int end = Math.min(ends[index], starts[index] + length);

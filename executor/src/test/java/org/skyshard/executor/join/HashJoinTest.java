@@ -1,10 +1,13 @@
 package org.skyshard.executor.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -15,8 +18,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.SpillTestContext;
 import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.Join;
@@ -122,6 +127,49 @@ class HashJoinTest {
                 right,
                 (first, second) -> isMatch(join, first, second),
                 collector.takeRows());
+    }
+
+    @Test
+    void dividesUnbudgetedMemoryAmongTheJoinsOfAStage() {
+        int joinCount = 200;
+        List<DataType> types = Collections.nCopies(50, DataType.BIGINT);
+        PlanNode node = TestRows.createNode(JoinReference.getOutputTypes(JoinType.INNER, types))
+                .addInputs(TestRows.createNode(types))
+                .addInputs(TestRows.createNode(types))
+                .setJoin(Join.newBuilder().addLeftKeys(0).addRightKeys(0).addNullsEqual(false))
+                .build();
+        Stage stage = Stage.newBuilder()
+                .setRoot(PlanNode.newBuilder().addAllInputs(Collections.nCopies(joinCount, node)))
+                .build();
+        RowBatch rows = new PlainRowBatch(Batches.fromRows(
+                types,
+                LongStream.range(0, 4000)
+                        .mapToObj(row -> Collections.<Object>nCopies(types.size(), row))
+                        .toList()));
+        SpillTestContext context = new SpillTestContext(directory, 1 << 30);
+        List<Integer> rowCounts = new ArrayList<>();
+        Operator counter = new ForwardingOperator(new TestRows.Collector(types)) {
+            @Override
+            public void consume(RowBatch batch) {
+                rowCounts.add(batch.getRowCount());
+            }
+        };
+        try (JoinBuild build = JoinBuild.create(node, context, stage);
+                Operator probe = build.createProbe(counter)) {
+            build.consume(rows);
+            build.finishUnit();
+            probe.consume(rows);
+            probe.finishUnit();
+            build.reset();
+            assertThat(context.getMemory().getReservedBytes() * joinCount).isLessThanOrEqualTo(32 << 20);
+
+            context.getMemory().forceReserve(1 << 30);
+            assertThatThrownBy(() -> build.consume(rows)).hasMessageContaining("at most 128 can spill");
+        }
+
+        assertThat(rowCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(4000);
+        assertThat((long) Collections.max(rowCounts) * node.getOutputTypesCount() * Long.BYTES * joinCount)
+                .isLessThanOrEqualTo(32 << 20);
     }
 
     @Test

@@ -48,22 +48,18 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
 
     /** Returns the system that two columns imply by their role in the table, their UCDs or their conventional names. */
     static CoordinateSystem inferFromColumns(Field longitude, Field latitude) {
-        if (longitude.position() == Field.Position.MIXED || latitude.position() == Field.Position.MIXED) {
+        if (longitude.schema().ucd().equals(FieldAnnotations.MIXED_UCD)
+                || latitude.schema().ucd().equals(FieldAnnotations.MIXED_UCD)) {
             throw new InvalidCallException(
                     "the columns " + longitude.getName() + " and " + latitude.getName()
                             + " combine rows of different coordinate systems; convert them to one system before they are combined");
         }
-        String ucd = longitude.schema().ucd().toLowerCase(Locale.ROOT);
-        SkyFrame frame;
-        if ((longitude.storedPosition() && latitude.storedPosition()) || ucd.startsWith("pos.eq.ra")) {
-            frame = SkyFrame.ICRS;
-        } else if (ucd.startsWith("pos.ecliptic.lon")) {
-            frame = SkyFrame.ECLIPTIC;
-        } else if (ucd.startsWith("pos.galactic.lon")) {
-            frame = SkyFrame.GALACTIC;
-        } else {
-            frame = findFrameByNames(longitude.getName(), latitude.getName());
-        }
+        SkyFrame frame = longitude.storedPosition() && latitude.storedPosition()
+                ? SkyFrame.ICRS
+                : FieldAnnotations.findFrame(longitude, true);
+        frame = frame != null ? frame : FieldAnnotations.findFrame(latitude, false);
+        frame = frame != null ? frame : findFrameByNames(longitude.getName(), latitude.getName());
+
         return frame == null ? DEFAULT : new CoordinateSystem(frame, Origin.INFERRED);
     }
 

@@ -21,6 +21,7 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
@@ -113,7 +114,20 @@ final class ExpressionBinder {
         if (node.isA(SqlKind.QUERY)) {
             return new OperatorBinder(this).bindScalarSubquery(node);
         }
-        return node instanceof SqlCall call ? geometries.findComputedCoordinate(call, value) : null;
+        if (!(node instanceof SqlCall call)) {
+            return null;
+        }
+        if (getFunctionName(call).equals("IN_UNIT")
+                || (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()))) {
+            Field source = findSource(call.operand(0), bind(call.operand(0)));
+            List<Field> visibleFields = new ArrayList<>();
+            for (Scope owner = scope; source != null && owner != null; owner = owner.parent) {
+                visibleFields.addAll(owner.fields);
+            }
+            Field coordinate = source == null ? null : FieldAnnotations.convertCoordinate(source, visibleFields);
+            return coordinate == null ? null : coordinate.withColumn(new Column(value.type()), null);
+        }
+        return geometries.findComputedCoordinate(call, value);
     }
 
     /** Applies {@code function} to the select list item that the identifier denotes here; returns null if it denotes none. */

@@ -29,9 +29,7 @@ public record Field(
         OTHER,
         /** The ra column that a table's manifest names, which is ICRS. */
         STORED_RA,
-        STORED_DEC,
-        /** Rows from columns with different coordinate systems. */
-        MIXED
+        STORED_DEC
     }
 
     static Field create(String name, Column column) {

@@ -7,6 +7,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.ValueType;
@@ -14,7 +16,9 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Types;
 
 /** Derives the unit and the coordinate system of a column that is renamed, computed, or merged from several others. */
-final class FieldAnnotations {
+public final class FieldAnnotations {
+    /** The UCD of a column whose rows come from different coordinate systems. */
+    static final String MIXED_UCD = "pos;pos.frame";
     /** Matches every name that can imply a coordinate system, so that few columns search for their other coordinate. */
     private static final Pattern COORDINATE_NAME =
             Pattern.compile("(?i)(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
@@ -22,7 +26,7 @@ final class FieldAnnotations {
     private FieldAnnotations() {}
 
     /** Returns {@code field} with a new name, and with the UCD that its old name implied among {@code tableFields}. */
-    static Field renameField(Field field, String name, List<Field> tableFields) {
+    public static Field renameField(Field field, String name, List<Field> tableFields) {
         Field renamed = field.withName(name);
         return name.equalsIgnoreCase(field.getName()) || !field.schema().ucd().isEmpty()
                 ? renamed
@@ -37,6 +41,12 @@ final class FieldAnnotations {
     static Field createCoordinate(SkyFrame frame, boolean isLongitude) {
         return Field.create("", new Column(ValueType.DOUBLE))
                 .withAnnotations("deg", getUcd(frame, isLongitude), "", Field.Position.OTHER);
+    }
+
+    /** Returns a field for a conversion of {@code source} to another type or unit; null unless that is a coordinate. */
+    static @Nullable Field convertCoordinate(Field source, List<Field> tableFields) {
+        String ucd = findCoordinateUcd(source, tableFields);
+        return ucd.isEmpty() ? null : source.withAnnotations(source.schema().unit(), ucd, "", Field.Position.OTHER);
     }
 
     /**
@@ -62,12 +72,11 @@ final class FieldAnnotations {
             // Coordinates without a system adopt the implied one, as the arguments of a function do.
             ucd = coordinateUcds.iterator().next();
         }
-        Field.Position position = Field.Position.OTHER;
-        if (coordinateUcds.size() > 1 || typed.stream().anyMatch(source -> source.position() == Field.Position.MIXED)) {
-            position = Field.Position.MIXED;
-        } else if (typed.stream().map(Field::position).distinct().count() == 1) {
-            position = typed.getFirst().position();
-        }
+        ucd = coordinateUcds.size() > 1 ? MIXED_UCD : ucd;
+        Field.Position position = typed.stream().map(Field::position).distinct().count() == 1
+                ? typed.getFirst().position()
+                : Field.Position.OTHER;
+
         return result.withAnnotations(
                 findCommonText(typed, ColumnSchema::unit),
                 ucd,
@@ -86,16 +95,17 @@ final class FieldAnnotations {
         if (field.storedPosition()) {
             return getUcd(SkyFrame.ICRS, field.position() == Field.Position.STORED_RA);
         }
-        String ucd = field.schema().ucd().toLowerCase(Locale.ROOT);
-        for (SkyFrame frame : List.of(SkyFrame.ICRS, SkyFrame.GALACTIC, SkyFrame.ECLIPTIC)) {
-            for (boolean isLongitude : List.of(true, false)) {
-                if (ucd.startsWith(getUcd(frame, isLongitude))) {
-                    return getUcd(frame, isLongitude);
-                }
+        for (boolean isLongitude : List.of(true, false)) {
+            SkyFrame frame = findFrame(field, isLongitude);
+            if (frame != null) {
+                return getUcd(frame, isLongitude);
             }
         }
-        if (field.position() == Field.Position.MIXED
-                || !COORDINATE_NAME.matcher(field.getName()).matches()) {
+        if (field.schema().ucd().equals(MIXED_UCD)) {
+            return MIXED_UCD;
+        }
+
+        if (!COORDINATE_NAME.matcher(field.getName()).matches()) {
             return "";
         }
         for (Field other : tableFields) {
@@ -108,6 +118,15 @@ final class FieldAnnotations {
             }
         }
         return "";
+    }
+
+    /** Returns the frame whose longitude or latitude the UCD of {@code field} names, or null. */
+    static @Nullable SkyFrame findFrame(Field field, boolean isLongitude) {
+        String ucd = field.schema().ucd().toLowerCase(Locale.ROOT);
+        return Stream.of(SkyFrame.ICRS, SkyFrame.GALACTIC, SkyFrame.ECLIPTIC)
+                .filter(frame -> ucd.startsWith(getUcd(frame, isLongitude)))
+                .findFirst()
+                .orElse(null);
     }
 
     private static String getUcd(SkyFrame frame, boolean isLongitude) {

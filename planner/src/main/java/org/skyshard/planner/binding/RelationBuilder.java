@@ -7,11 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
-import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
@@ -28,8 +26,8 @@ import org.skyshard.planner.scalar.Simplifier;
 final class RelationBuilder {
     private final Scope scope;
     private final UnaryOperator<Scalar> grouping;
-    /** The values of placeholders, by the condition that selects the rows for which they were computed. */
-    private final Map<Scalar, Map<Column, Scalar>> resolvedValues = new HashMap<>();
+    /** The values of placeholders, by the conditions that select the rows for which they were computed. */
+    private final Map<List<Scalar>, Map<Column, Scalar>> resolvedValues = new HashMap<>();
 
     private final Map<Scalar, Column> materializedValues = new HashMap<>();
     private Relation relation;
@@ -108,7 +106,7 @@ final class RelationBuilder {
             Call negation = Scalars.matchCall(conjunct, Function.NOT);
             Scalar operand = negation == null ? conjunct : negation.getArgument(0);
             DeferredValue value = operand instanceof Column column ? scope.deferredValues.get(column) : null;
-            SubqueryJoins joins = new SubqueryJoins(this, Constant.TRUE);
+            SubqueryJoins joins = new SubqueryJoins(this, List.of());
             if (value instanceof DeferredValue.Exists exists) {
                 joins.filterExists(exists.relation(), Constant.TRUE, negation != null);
             } else if (value instanceof DeferredValue.Any any && any.comparison() == Function.EQUAL) {
@@ -121,50 +119,44 @@ final class RelationBuilder {
     }
 
     private Scalar expand(Scalar value) {
-        return scope.deferredValues.isEmpty() ? value : expand(value, () -> Constant.TRUE);
+        return scope.deferredValues.isEmpty() ? value : expand(value, new ArrayList<>());
     }
 
-    /** {@code guard} gives the condition under which the enclosing CASE expressions evaluate the value. */
-    private Scalar expand(Scalar value, Supplier<Scalar> guard) {
+    /** {@code guards} are the conditions, in order, under which the enclosing CASE expressions evaluate the value. */
+    private Scalar expand(Scalar value, List<Scalar> guards) {
         if (value instanceof Call call) {
             return call.function() == Function.CASE
-                    ? expandCase(call, guard)
-                    : call.mapArguments(argument -> expand(argument, guard));
+                    ? expandCase(call, guards)
+                    : call.mapArguments(argument -> expand(argument, guards));
         }
         if (!(value instanceof Column placeholder) || !scope.deferredValues.containsKey(placeholder)) {
             return value;
         }
         DeferredValue deferred = Objects.requireNonNull(scope.deferredValues.get(placeholder));
-        Scalar resolved = resolvedValues.getOrDefault(Constant.TRUE, Map.of()).get(placeholder);
+        Scalar resolved =
+                resolvedValues.getOrDefault(List.<Scalar>of(), Map.of()).get(placeholder);
         if (resolved != null) {
             return resolved;
         }
-        Scalar condition = canFail(deferred) ? guard.get() : Constant.TRUE;
-        Map<Column, Scalar> values = resolvedValues.computeIfAbsent(condition, _ -> new HashMap<>());
+        List<Scalar> conditions = canFail(deferred) ? List.copyOf(guards) : List.of();
+        Map<Column, Scalar> values = resolvedValues.computeIfAbsent(conditions, _ -> new HashMap<>());
         if (!values.containsKey(placeholder)) {
-            values.putAll(compute(placeholder, deferred, condition));
+            values.putAll(compute(placeholder, deferred, conditions));
         }
         return Objects.requireNonNull(values.get(placeholder));
     }
 
-    private Scalar expandCase(Call call, Supplier<Scalar> guard) {
+    private Scalar expandCase(Call call, List<Scalar> outerGuards) {
+        List<Scalar> guards = new ArrayList<>(outerGuards);
         List<Scalar> arguments = new ArrayList<>();
-        for (Scalar argument : call.arguments()) {
-            arguments.add(
-                    expand(argument, () -> Scalars.createCase(guard.get(), testReached(arguments), Constant.FALSE)));
+        for (int index = 0; index + 1 < call.arguments().size(); index += 2) {
+            arguments.add(expand(call.getArgument(index), guards));
+            guards.add(Scalars.createPredicate(Function.IS_NOT_DISTINCT_FROM, arguments.getLast(), Constant.TRUE));
+            arguments.add(expand(call.getArgument(index + 1), guards));
+            guards.add(Scalars.negate(guards.removeLast()));
         }
+        arguments.add(expand(call.arguments().getLast(), guards));
         return new Call(Function.CASE, call.type(), arguments);
-    }
-
-    /** Returns the condition under which a CASE evaluates the argument that follows {@code precedingArguments}. */
-    private static Scalar testReached(List<Scalar> precedingArguments) {
-        List<Scalar> branches = new ArrayList<>();
-        for (int index = 0; index < precedingArguments.size(); index += 2) {
-            branches.addAll(
-                    List.of(precedingArguments.get(index), Constant.of(index == precedingArguments.size() - 1)));
-        }
-        branches.add(Constant.of(precedingArguments.size() % 2 == 0));
-        return branches.size() == 1 ? Constant.TRUE : new Call(Function.CASE, ValueType.BOOLEAN, branches);
     }
 
     private boolean canFail(DeferredValue value) {
@@ -174,8 +166,8 @@ final class RelationBuilder {
                                 && any.operands().stream().anyMatch(operand -> Failures.canFail(relation, operand))));
     }
 
-    private Map<Column, Scalar> compute(Column placeholder, DeferredValue value, Scalar guard) {
-        SubqueryJoins joins = new SubqueryJoins(this, guard);
+    private Map<Column, Scalar> compute(Column placeholder, DeferredValue value, List<Scalar> guards) {
+        SubqueryJoins joins = new SubqueryJoins(this, guards);
         return switch (value) {
             case DeferredValue.ScalarSubquery subquery -> joins.computeScalars(subquery);
             case DeferredValue.Exists(var subquery) -> Map.of(placeholder, joins.computeExists(subquery));

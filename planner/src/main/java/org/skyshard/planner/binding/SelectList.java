@@ -72,12 +72,19 @@ final class SelectList {
         }
         String unit = new UnitBinder(expressions).getTargetUnit(node);
         if (!unit.isEmpty()) {
+            Field coordinate = expressions.findSource(node, value);
             return new Output(
                     item.name(),
                     value,
                     null,
                     Field.create(item.name(), new Column(value.type()))
-                            .withAnnotations(unit, "", "", Field.Position.OTHER));
+                            .withAnnotations(
+                                    unit,
+                                    coordinate == null
+                                            ? ""
+                                            : coordinate.schema().ucd(),
+                                    "",
+                                    Field.Position.OTHER));
         }
         return source == null
                 ? new Output(item.name(), value, expressions.findGeometry(node), expressions.findSource(node, value))

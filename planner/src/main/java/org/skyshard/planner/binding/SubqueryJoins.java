@@ -40,12 +40,12 @@ final class SubqueryJoins {
     }
 
     private final RelationBuilder builder;
-    private final Scalar guard;
+    private final List<Scalar> guards;
 
-    /** {@code guard} selects the rows whose computed values are used. */
-    SubqueryJoins(RelationBuilder builder, Scalar guard) {
+    /** {@code guards} select the rows whose computed values are used. */
+    SubqueryJoins(RelationBuilder builder, List<Scalar> guards) {
         this.builder = builder;
-        this.guard = guard;
+        this.guards = guards;
     }
 
     /** Keeps the rows for which the subquery has a row that satisfies the condition, or has none if negated. */
@@ -223,7 +223,7 @@ final class SubqueryJoins {
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         aggregations.forEach(call -> calls.put(new Column(call.type()), call.mapScalars(Simplifier::simplify)));
         Decorrelator.AggregateJoin joined = Decorrelator.joinAggregates(
-                builder.getRelation(), new Relation.Aggregate(subquery, List.of(), calls), guard);
+                builder.getRelation(), new Relation.Aggregate(subquery, List.of(), calls), guards);
         builder.setRelation(joined.relation());
         return List.copyOf(joined.values().values());
     }

@@ -115,7 +115,9 @@ public final class Relations {
                 new Relation.Sort(transform.apply(input), order, limit, offset);
             case Relation.Expand(var input, var projections) ->
                 new Relation.Expand(transform.apply(input), projections);
-            case Relation.Shared(var input, var key) -> new Relation.Shared(transform.apply(input), key);
+            // A rewrite may append new columns, which would differ between the references.
+            case Relation.Shared(var input, var key) ->
+                new Relation.Shared(select(transform.apply(input), input.getColumns()), key);
             case Relation.Join(var type, var left, var right, var condition) ->
                 new Relation.Join(type, transform.apply(left), transform.apply(right), condition);
             case Relation.Union(var inputs, var columns) ->

@@ -23,6 +23,9 @@ import org.skyshard.planner.scalar.Column;
 
 /** The joins of two chunked inputs that need no exchange. Each method returns null if its precondition fails. */
 final class LocalJoins {
+    /** A longer chain of joins stays the probe side: as a build side, each of its joins would store the columns of all earlier ones. */
+    private static final int MAXIMUM_SWAPPED_JOIN_COUNT = 16;
+
     private LocalJoins() {}
 
     /** Joins inputs with the same slice table on their parent IDs. */
@@ -41,7 +44,11 @@ final class LocalJoins {
         }
         Relation.Join join = inputs.join();
         if (inputs.isInner()
-                && countRowsPerParent(join.left(), estimator) < countRowsPerParent(join.right(), estimator)) {
+                && countRowsPerParent(join.left(), estimator) < countRowsPerParent(join.right(), estimator)
+                && Stages.streamNodes(inputs.left().getFirst().node())
+                                .filter(PlanNode::hasJoin)
+                                .count()
+                        <= MAXIMUM_SWAPPED_JOIN_COUNT) {
             return joinOnParentKey(inputs.swap(), estimator);
         }
         List<JoinCondition.Key> keys = new ArrayList<>(inputs.condition().keys());

@@ -1,7 +1,9 @@
 package org.skyshard.planner.rewrite;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -30,6 +33,9 @@ public final class Decorrelator {
     /** The number of repeated operators in a domain's source up to which it is copied once more. */
     private static final int MAXIMUM_REPEATED_OPERATORS = 24;
 
+    /** Beyond this number of repeated operators, even a subquery that can fail is evaluated for rows that earlier subqueries exclude. */
+    private static final int MAXIMUM_EXACT_DOMAIN_OPERATORS = 60;
+
     /** Beyond this number of repeated operators, a source that cannot be reduced is evaluated once and stored. */
     private static final int MAXIMUM_EVALUATED_OPERATORS = 100;
 
@@ -40,15 +46,15 @@ public final class Decorrelator {
 
     /** Returns the INNER, LEFT, SEMI or ANTI join. It may output additional columns. */
     public static Relation joinLateral(JoinType type, Relation left, Relation right, Scalar condition) {
-        return joinLateral(type, left, right, condition, Constant.TRUE);
+        return joinLateral(type, left, right, condition, List.of());
     }
 
     /**
      * Joins the one row of a global aggregate to each left row.
      *
-     * @param guard selects the left rows whose values are used; the other rows cause no error in the aggregate's input
+     * @param guards conditions, never NULL, that select the left rows whose values are used; the other rows cause no error in the aggregate's input
      */
-    public static AggregateJoin joinAggregates(Relation left, Relation.Aggregate global, Scalar guard) {
+    public static AggregateJoin joinAggregates(Relation left, Relation.Aggregate global, List<Scalar> guards) {
         Map<Column, Scalar> values = Relations.createIdentity(global.getColumns());
         if (Collections.disjoint(Relations.getFreeColumns(global), left.getColumns())) {
             return new AggregateJoin(Relations.join(JoinType.INNER, left, global, Constant.TRUE), values);
@@ -63,11 +69,11 @@ public final class Decorrelator {
         });
         Relation grouped = new Relation.Aggregate(
                 Relations.extend(global.input(), Map.of(key, Constant.TRUE)), List.of(key), calls);
-        return new AggregateJoin(joinLateral(JoinType.LEFT, left, grouped, Constant.TRUE, guard), values);
+        return new AggregateJoin(joinLateral(JoinType.LEFT, left, grouped, Constant.TRUE, guards), values);
     }
 
     private static Relation joinLateral(
-            JoinType type, Relation left, Relation subquery, Scalar condition, Scalar guard) {
+            JoinType type, Relation left, Relation subquery, Scalar condition, List<Scalar> guards) {
         Set<Column> outerColumns = Relations.getFreeColumns(subquery);
         outerColumns.retainAll(left.getColumns());
         if (outerColumns.isEmpty()) {
@@ -76,16 +82,21 @@ public final class Decorrelator {
         Relation right = Determinism.inlineCorrelated(subquery, outerColumns);
         CorrelatedRandom random = new CorrelatedRandom(Set.copyOf(outerColumns));
         if (!random.containsCall(right)) {
-            return joinCorrelated(type, left, right, condition, guard, outerColumns);
+            return joinCorrelated(type, left, right, condition, guards, outerColumns);
         }
         KeyedRelation keyed = KeyedRelation.addKeys(left);
         outerColumns.addAll(keyed.keys());
         return joinCorrelated(
-                type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, guard, outerColumns);
+                type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, guards, outerColumns);
     }
 
     private static Relation joinCorrelated(
-            JoinType type, Relation left, Relation right, Scalar condition, Scalar guard, Set<Column> outerColumns) {
+            JoinType type,
+            Relation left,
+            Relation right,
+            Scalar condition,
+            List<Scalar> guards,
+            Set<Column> outerColumns) {
         // Without its correlated conditions, a subquery is also evaluated for rows that no outer row selects.
         boolean canFail = Failures.canFail(right);
         PredicatePullUp.Result pulled = canFail ? null : new PredicatePullUp(outerColumns).pull(right);
@@ -100,16 +111,19 @@ public final class Decorrelator {
         if (extended != null) {
             return Relations.filter(extended, condition);
         }
-        Set<Column> sourceColumns = Scalars.getColumns(guard);
+        Set<Column> sourceColumns = Scalars.getColumns(Scalars.conjoin(guards));
         sourceColumns.retainAll(left.getColumns());
         sourceColumns.addAll(outerColumns);
         Relation source = findDomainSource(left, sourceColumns, !canFail);
+        if (countRepeatedOperators(Determinism.isRepeatable(source) ? source : left) > MAXIMUM_EXACT_DOMAIN_OPERATORS) {
+            source = findDomainSource(left, outerColumns, true);
+        }
         Relation probe = left;
         if (countRepeatedOperators(source) > MAXIMUM_EVALUATED_OPERATORS) {
             probe = new Relation.Shared(left, new Relation.SharedKey());
             source = probe;
         } else {
-            addParentIds(source, outerColumns);
+            addParentIds(source, left.getColumns(), outerColumns);
         }
         if (!Determinism.isRepeatable(source)) {
             probe = Determinism.makeRepeatable(left);
@@ -117,7 +131,8 @@ public final class Decorrelator {
         }
         Map<Column, Column> parameters = Relations.createCopies(outerColumns);
         Relation domain = Relations.rename(
-                Relations.removeDuplicates(Relations.filter(source, guard), List.copyOf(outerColumns)), parameters);
+                Relations.removeDuplicates(applyGuards(source, guards, left.getColumns()), List.copyOf(outerColumns)),
+                parameters);
         Relation joined = Relations.join(
                 type,
                 probe,
@@ -125,6 +140,25 @@ public final class Decorrelator {
                 Scalars.conjoin(Relations.matchCopies(parameters), condition));
         Relations.checkSize(joined);
         return joined;
+    }
+
+    /** Filters by the guards in order. One that needs a skipped column of {@code leftColumns} is omitted, as are later ones that can fail. */
+    private static Relation applyGuards(Relation source, List<Scalar> guards, List<Column> leftColumns) {
+        Set<Column> skippedColumns = new HashSet<>(leftColumns);
+        source.getColumns().forEach(skippedColumns::remove);
+        List<Scalar> branches = new ArrayList<>();
+        boolean isComplete = true;
+        for (Scalar guard : guards) {
+            if (Scalars.referencesAny(guard, skippedColumns) || (!isComplete && Failures.canFail(source, guard))) {
+                isComplete = false;
+            } else {
+                branches.addAll(List.of(Scalars.negate(guard), Constant.FALSE));
+            }
+        }
+        branches.add(Constant.TRUE);
+        return branches.size() == 1
+                ? source
+                : Relations.filter(source, new Call(Function.CASE, ValueType.BOOLEAN, branches));
     }
 
     /**
@@ -143,7 +177,7 @@ public final class Decorrelator {
             }
             case Relation.Aggregate global
             when global.keys().isEmpty() && references(global, left.getColumns()) -> {
-                AggregateJoin joined = joinAggregates(left, global, Constant.TRUE);
+                AggregateJoin joined = joinAggregates(left, global, List.of());
                 yield Relations.extend(joined.relation(), joined.values());
             }
             case Relation.Project(var input, var assignments) -> {
@@ -186,20 +220,29 @@ public final class Decorrelator {
      * {@code allowsSuperset}, it also skips operators that remove rows, once they have begun to double it.
      */
     private static Relation findDomainSource(Relation left, Set<Column> columns, boolean allowsSuperset) {
+        if (!allowsSuperset || countRepeatedOperators(left) <= MAXIMUM_REPEATED_OPERATORS) {
+            return skipOperators(left, columns, Integer.MAX_VALUE);
+        }
+        Relation source = skipOperators(left, columns, MAXIMUM_REPEATED_OPERATORS);
+        // A source that is not repeatable would be replaced by the whole left input.
+        return Determinism.isRepeatable(source) ? source : skipOperators(source, columns, 0);
+    }
+
+    /** Skips the operators that keep all rows, and those that may remove some if they have more than {@code threshold} repeated operators. */
+    private static Relation skipOperators(Relation left, Set<Column> columns, int threshold) {
         boolean isSkipped = switch (left) {
             case Relation.Project project ->
                 columns.stream().allMatch(column -> project.assignments().get(column) == column);
-            case Relation.Filter _ -> allowsSuperset && countRepeatedOperators(left) > MAXIMUM_REPEATED_OPERATORS;
+            case Relation.Filter _, Relation.Shared _ -> countRepeatedOperators(left) > threshold;
             case Relation.Join join ->
                 join.left().getColumns().containsAll(columns)
                         && (join.type() == JoinType.LEFT
-                                || (allowsSuperset
-                                        && join.type() != JoinType.FULL
+                                || (join.type() != JoinType.FULL
                                         && countRepeatedOperators(join) - countRepeatedOperators(join.right())
-                                                > MAXIMUM_REPEATED_OPERATORS));
+                                                > threshold));
             default -> false;
         };
-        return isSkipped ? findDomainSource(left.getInputs().getFirst(), columns, allowsSuperset) : left;
+        return isSkipped ? skipOperators(left.getInputs().getFirst(), columns, threshold) : left;
     }
 
     /** Returns the number of evaluations of operators beyond the first of each. */
@@ -208,9 +251,6 @@ public final class Decorrelator {
     }
 
     private static int countRepeatedOperators(Relation relation, Set<Object> visited) {
-        if (relation instanceof Relation.Shared) {
-            return 0;
-        }
         int count = visited.add(relation) ? 0 : 1;
         for (Relation input : relation.getInputs()) {
             count += countRepeatedOperators(input, visited);
@@ -219,7 +259,7 @@ public final class Decorrelator {
     }
 
     /** Adds the IDs of the partitioned rows that the columns belong to, which keeps the domain chunk-local. */
-    private static void addParentIds(Relation left, Set<Column> outerColumns) {
+    private static void addParentIds(Relation left, List<Column> probeColumns, Set<Column> outerColumns) {
         Set<Relation> scans = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Column column : outerColumns) {
             ColumnOrigin origin = ColumnOrigin.find(left, column);
@@ -229,7 +269,10 @@ public final class Decorrelator {
         }
         for (Column column : left.getColumns()) {
             ColumnOrigin origin = ColumnOrigin.find(left, column);
-            if (origin != null && origin.isParentId() && scans.contains(origin.scan())) {
+            if (origin != null
+                    && origin.isParentId()
+                    && scans.contains(origin.scan())
+                    && probeColumns.contains(column)) {
                 outerColumns.add(column);
             }
         }
