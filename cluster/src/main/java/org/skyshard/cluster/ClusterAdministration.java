@@ -70,8 +70,8 @@ public final class ClusterAdministration implements AutoCloseable {
                         .anyMatch(share -> share.getIneligibleHolderIdsList().contains(workerId));
     }
 
-    /** Returns the sum of the coordinators' counts for a draining worker, or nothing until each has counted its share. */
-    public Optional<DrainProgress> fetchDrainProgress(String workerId) {
+    /** Returns the sum of the coordinators' counts for a draining worker, with a coordinator count of 0 unless all are complete. */
+    public DrainProgress fetchDrainProgress(String workerId) {
         List<DrainProgress> shares = Concurrency.mapInParallel(membership.getCoordinators(), coordinator -> {
             try {
                 return createDrainStub(coordinator)
@@ -81,17 +81,16 @@ public final class ClusterAdministration implements AutoCloseable {
                 return DrainProgress.getDefaultInstance();
             }
         });
-        return !shares.isEmpty() && shares.stream().allMatch(share -> share.getCoordinatorCount() == shares.size())
-                ? Optional.of(DrainProgress.newBuilder()
-                        .setCoordinatorCount(shares.size())
-                        .setJobCount(shares.stream()
-                                .mapToInt(DrainProgress::getJobCount)
-                                .sum())
-                        .setLostJobCount(shares.stream()
-                                .mapToInt(DrainProgress::getLostJobCount)
-                                .sum())
-                        .build())
-                : Optional.empty();
+        return DrainProgress.newBuilder()
+                .setCoordinatorCount(
+                        shares.stream().allMatch(share -> share.getCoordinatorCount() == shares.size())
+                                ? shares.size()
+                                : 0)
+                .setJobCount(
+                        shares.stream().mapToInt(DrainProgress::getJobCount).sum())
+                .setLostJobCount(
+                        shares.stream().mapToInt(DrainProgress::getLostJobCount).sum())
+                .build();
     }
 
     /**

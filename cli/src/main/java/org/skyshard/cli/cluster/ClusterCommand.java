@@ -4,10 +4,12 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.terminal.Terminal;
 import org.skyshard.cluster.ClusterAdministration;
@@ -144,28 +146,29 @@ public final class ClusterCommand {
      * includes the records that those writes have committed, whichever coordinator maintains them.
      */
     private static void awaitJobMoves(ClusterAdministration administration, String workerId) {
-        int lastJobCount = -1;
+        boolean wasEmpty = false;
+        Set<Integer> seenJobCounts = new HashSet<>();
         Stopwatch idleTime = Stopwatch.createStarted();
         while (idleTime.elapsed().compareTo(IDLE_JOB_TIMEOUT) < 0) {
-            DrainProgress progress = administration.fetchDrainProgress(workerId).orElse(null);
-            if (progress != null) {
-                if (progress.getJobCount() == 0 && lastJobCount == 0) {
-                    Terminal.showProgress("");
-                    if (progress.getLostJobCount() > 0) {
-                        throw new SkyshardException(
-                                ErrorCode.CONFLICT,
-                                workerId + " is down, and may have the only replica of files of "
-                                        + progress.getLostJobCount()
-                                        + " jobs or personal tables; everything else has moved. Start it and repeat the command, or those files are lost");
-                    }
-                    return;
+            DrainProgress progress = administration.fetchDrainProgress(workerId);
+            boolean isEmpty = progress.getCoordinatorCount() > 0 && progress.getJobCount() == 0;
+            if (isEmpty && wasEmpty) {
+                Terminal.showProgress("");
+                if (progress.getLostJobCount() > 0) {
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT,
+                            workerId + " is down, and may have the only replica of files of "
+                                    + progress.getLostJobCount()
+                                    + " jobs or personal tables; everything else has moved. Start it and repeat the command, or those files are lost");
                 }
-                if (progress.getJobCount() != lastJobCount) {
-                    idleTime.reset().start();
-                }
-                lastJobCount = progress.getJobCount();
-                Terminal.showProgress(lastJobCount + " jobs remain");
+                return;
             }
+            wasEmpty = isEmpty;
+            // An incomplete count shows progress too: one sweep of large results can take longer than the timeout.
+            if (seenJobCounts.add(progress.getJobCount())) {
+                idleTime.reset().start();
+            }
+            Terminal.showProgress(progress.getJobCount() + " jobs remain");
             Concurrency.sleepFor(Duration.ofMillis(500));
         }
         throw new SkyshardException(

@@ -137,7 +137,10 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
             }
         }
         Inspection inspection = inspectReplicas(reference, true);
-        if (inspection.intactHolders().isEmpty()) {
+        // While all holders are merely down, as when the cluster starts, a search would only load the other workers.
+        if (inspection.intactHolders().isEmpty()
+                && (!inspection.damagedIds().isEmpty()
+                        || reference.holderIds().stream().allMatch(isDraining))) {
             inspection = new Inspection(findUnlistedHolders(reference), inspection.damagedIds());
         }
         try {

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -49,6 +50,7 @@ final class JobSweeper {
     private static final int WARNINGS_PER_SWEEP = 10;
     private static final int CONCURRENT_JOB_COUNT = 16;
     private static final int MAXIMUM_REPAIR_ATTEMPT_COUNT = 3;
+    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(5);
 
     private record Share(int coordinatorIndex, int coordinatorCount) {
@@ -188,9 +190,18 @@ final class JobSweeper {
         Sets.difference(drainingWorkers, liveDrainingWorkers).forEach(worker -> index.clearLosses(worker.id()));
         liveDrainingWorkers = drainingWorkers;
         updateIndex(share);
+        maintainJobs(index.selectJobs(context.clock()::hasPassed).stream());
+        if (sampleRequested.getAndSet(false)) {
+            long deadlineNanos = System.nanoTime() + SAMPLE_TIMEOUT.toNanos();
+            maintainJobs(index.selectSample().stream().takeWhile(_ -> System.nanoTime() - deadlineNanos < 0));
+        }
+        return new SweepSummary(
+                unloadedDirectories.isEmpty() && !changesMissed.get() ? share.coordinatorCount() : 0, drainingIds);
+    }
+
+    private void maintainJobs(Stream<String> ids) {
         AtomicInteger failureCount = new AtomicInteger();
-        var _ = index.selectJobs(context.clock()::hasPassed, sampleRequested.getAndSet(false)).stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, id -> {
+        var _ = ids.gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, id -> {
                     try {
                         sweepJob(id);
                     } catch (SkyshardException e) {
@@ -205,8 +216,6 @@ final class JobSweeper {
                     return id;
                 }))
                 .toList();
-        return new SweepSummary(
-                unloadedDirectories.isEmpty() && !changesMissed.get() ? share.coordinatorCount() : 0, drainingIds);
     }
 
     /** If the metadata store fails, the next sweep continues the update. */

@@ -26,6 +26,8 @@ import org.skyshard.cluster.proto.JobReplication;
 final class MaintenanceIndex {
     private static final int NEVER = -1;
     private static final int MAXIMUM_LISTED_JOB_COUNT = 10;
+    private static final int SAMPLED_JOB_COUNT = 1500;
+    private static final int MAXIMUM_SAMPLED_FILE_COUNT = 500;
 
     /** Each reason has its own limit for one sweep, so that jobs that fail repeatedly delay no other kind of work. */
     enum Reason {
@@ -35,9 +37,7 @@ final class MaintenanceIndex {
         /** A holder has restarted or has lost a file, and may have lost its disk. */
         HOLDER_RESTARTED(1500),
         /** The job is new to this sweeper, which may have missed a holder's restart, or its last repair was incomplete. */
-        UNVERIFIED(1500),
-        /** An operator checks the cluster, so the jobs that were verified least recently are verified again. */
-        SAMPLED(1500);
+        UNVERIFIED(1500);
 
         final int jobLimit;
 
@@ -52,6 +52,7 @@ final class MaintenanceIndex {
         final String id;
         long destructionMillis;
         int filesHash;
+        int fileCount;
         List<String> holderIds = List.of();
 
         /** The holders of the files that are not known to be lost. */
@@ -135,6 +136,7 @@ final class MaintenanceIndex {
         Entry entry = entries.computeIfAbsent(id, Entry::new);
         entry.destructionMillis = destructionMillis;
         entry.hasUnknownFiles = hasUnknownFiles;
+        entry.fileCount = files.size();
         List<String> holderIds = List.copyOf(files.stream()
                 .flatMap(file -> file.getHolderIdsList().stream())
                 .distinct()
@@ -236,21 +238,26 @@ final class MaintenanceIndex {
         return deferredJobCount;
     }
 
-    List<String> selectJobs(LongPredicate hasPassed) {
-        return selectJobs(hasPassed, false);
+    /** Returns the jobs that were verified least recently, without those that would take long to verify again. */
+    synchronized List<String> selectSample() {
+        return entries.values().stream()
+                .filter(entry -> entry.verifiedSweep != NEVER && entry.selectedSweep != sweep && !entry.hasLostFiles)
+                .filter(entry -> entry.fileCount > 0 && entry.fileCount <= MAXIMUM_SAMPLED_FILE_COUNT)
+                .collect(Comparators.least(SAMPLED_JOB_COUNT, Comparator.comparingInt(entry -> entry.verifiedSweep)))
+                .stream()
+                .map(entry -> entry.id)
+                .toList();
     }
 
     /** Returns the jobs of this sweep. Of more than a reason's limit, those selected least recently are taken. */
-    synchronized List<String> selectJobs(LongPredicate hasPassed, boolean includesSample) {
+    synchronized List<String> selectJobs(LongPredicate hasPassed) {
         Map<Reason, List<Entry>> candidates = new EnumMap<>(Reason.class);
         for (Entry entry : entries.values()) {
             Reason reason = hasPassed.test(entry.destructionMillis) || entry.destructionMillis == 0
                     ? Reason.EXPIRED
                     : findVerificationReason(entry);
-            if (reason != null || (includesSample && !entry.holderIds.isEmpty() && !entry.hasLostFiles)) {
-                candidates
-                        .computeIfAbsent(reason == null ? Reason.SAMPLED : reason, _ -> new ArrayList<>())
-                        .add(entry);
+            if (reason != null) {
+                candidates.computeIfAbsent(reason, _ -> new ArrayList<>()).add(entry);
             }
         }
         List<Entry> selected = new ArrayList<>();
@@ -259,7 +266,7 @@ final class MaintenanceIndex {
             selected.addAll(list.stream()
                     .collect(
                             Comparators.least(reason.jobLimit, Comparator.comparingInt(entry -> entry.selectedSweep))));
-            deferredJobCount += reason == Reason.SAMPLED ? 0 : Math.max(0, list.size() - reason.jobLimit);
+            deferredJobCount += Math.max(0, list.size() - reason.jobLimit);
         });
         selected.forEach(entry -> entry.selectedSweep = sweep);
         return selected.stream().map(entry -> entry.id).toList();

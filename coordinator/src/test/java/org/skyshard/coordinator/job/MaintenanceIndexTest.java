@@ -2,6 +2,7 @@ package org.skyshard.coordinator.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,29 @@ class MaintenanceIndexTest {
         assertThat(selectJobs()).containsExactly("affected");
         assertThat(verifyJobs()).containsExactly("affected");
         assertThat(verifyJobs()).isEmpty();
+    }
+
+    @Test
+    void samplesSmallJobsAndVerifiesAllJobsOfHolderThatLostAFile() {
+        putJob("small", 100, "a", "b");
+        putJob("unaffected", 100, "b", "c");
+        index.putJob(
+                "large",
+                100,
+                Collections.nCopies(
+                        10_000,
+                        FileReferenceMessage.newBuilder()
+                                .addHolderIds("a")
+                                .addHolderIds("c")
+                                .build()));
+        assertThat(verifyJobs()).hasSize(3);
+        assertThat(selectJobs()).isEmpty();
+        assertThat(index.selectSample()).containsExactlyInAnyOrder("small", "unaffected");
+
+        index.recordDamage("small", "a");
+        assertThat(index.describeReplication().getUnsafeJobCount()).isEqualTo(2);
+        assertThat(verifyJobs()).containsExactlyInAnyOrder("small", "large");
+        assertThat(index.describeReplication().getUnsafeJobCount()).isZero();
     }
 
     @Test

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -322,8 +321,9 @@ class ReplicaSafetyTest {
                 drainedId = listHolders(jobId).getFirst();
                 administration.setDraining(drainedId, true);
                 assertThat(await().atMost(TIMEOUT)
-                                .until(() -> administration.fetchDrainProgress(drainedId), Optional::isPresent)
-                                .orElseThrow()
+                                .until(
+                                        () -> administration.fetchDrainProgress(drainedId),
+                                        progress -> progress.getCoordinatorCount() > 0)
                                 .getJobCount())
                         .isEqualTo(1);
             }
