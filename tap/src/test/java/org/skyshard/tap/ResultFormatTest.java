@@ -1,5 +1,6 @@
 package org.skyshard.tap;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -55,6 +56,29 @@ class ResultFormatTest extends ServerFixture {
         assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=csv").body())
                 .isEqualTo("x\n\"a,b\"\n\"\"\n\"a\tb\"\n\" a\"\n\"µ\"\"\"\n");
         assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=tsv").body()).startsWith("x\na,b\n\"\"\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "tsv"})
+    void returnsTheStringsOfAnUploadedResultUnchanged(String format) throws Exception {
+        backend.results.put(
+                "q",
+                SampleResults.createSingleColumn(DataType.VARCHAR, "Vega", "NA", "null", "#1", "a\tb\n\\t", "\\nu"));
+        String result = sendGet("/tap/sync?QUERY=q&FORMAT=" + format).body();
+        assertThat(echoUpload("result." + format, result, format)).isEqualTo(result);
+    }
+
+    @Test
+    void readsAnUploadByItsFileName() throws Exception {
+        String text = "spectral type\nG2 V\nK0 III\n";
+        assertThat(echoUpload("types.csv", text, "csv")).isEqualTo(text);
+    }
+
+    private String echoUpload(String fileName, String text, String format) throws Exception {
+        Path file = Files.writeString(directory.resolve(fileName), text);
+        try (TapResult response = client.executeQuery(new TapQuery("upload", format).withUpload("t", file))) {
+            return new String(response.body().readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     @Test

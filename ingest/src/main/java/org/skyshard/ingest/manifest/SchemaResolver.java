@@ -219,6 +219,13 @@ public final class SchemaResolver {
     private DataType resolveIdType(ManifestValue name, DataType defaultType) {
         int column = findColumn(name);
         DataType type = columns.get(column).type();
+        if (defaultType == DataType.VARCHAR
+                && (type == DataType.DOUBLE || type == DataType.REAL)
+                && !untypedColumns.contains(column)) {
+            throw name.createError("the parent ID '" + names.get(column) + "' is " + type + ", but the parent's ID is"
+                    + " VARCHAR, in which 61.0 is not 61; save the column as integers or text, in pandas with the type"
+                    + " Int64, or declare it as VARCHAR if its text is that of the IDs");
+        }
         if (!overriddenColumns.contains(column)
                 && (untypedColumns.contains(column) || !ID_TYPES.contains(type) && ColumnTypes.isNumeric(type))) {
             setType(column, defaultType);

@@ -64,12 +64,13 @@ final class CsvFormat implements TableFormat {
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
             DateOrder dateOrder = TypeInference.findDateOrder(inferences);
-            List<ColumnSchema> columns = new ArrayList<>();
+            boolean quotesMarkText = TypeInference.hasUnquotedValue(inferences);
+List<ColumnSchema> columns = new ArrayList<>();
             Set<Integer> untypedColumns = new TreeSet<>();
             Map<Integer, String> typeErrors = new TreeMap<>();
             for (int column = 0; column < names.size(); column++) {
                 TypeInference inference = inferences.get(column);
-                MalformedValue malformed = inference.findMalformedValue(decimalComma, dateOrder);
+                MalformedValue malformed = inference.findMalformedValue(decimalComma, dateOrder, quotesMarkText);
                 if (malformed != null) {
                     typeErrors.put(column, malformed.formatMessage(file, names.get(column)));
                 }

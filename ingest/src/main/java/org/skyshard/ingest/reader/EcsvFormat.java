@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import org.skyshard.common.DataType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,8 @@ import org.skyshard.ingest.reader.input.TableFile;
  * malformed values into NULL. An array cell stays as its JSON text.
  */
 final class EcsvFormat implements TableFormat {
+private static final int SAMPLE_ROW_COUNT = 100;
+
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
         EcsvHeader header = EcsvHeader.readHeader(file);
@@ -41,6 +44,7 @@ final class EcsvFormat implements TableFormat {
             throws IOException {
         EcsvHeader header = EcsvHeader.readHeader(file);
         List<ColumnSchema> storedColumns = header.masks().addMasks(columns);
+boolean hasNullWords = hasNullWords(file, header);
         try (CsvRows rows = new CsvRows(file, header.csvHeader(), split)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), storedColumns);
             RowCollector collector = new RowCollector(
@@ -48,10 +52,34 @@ final class EcsvFormat implements TableFormat {
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);
-                    collector.append(column, field.isEmpty() ? null : field);
+                    boolean isNull = field.isEmpty() || hasNullWords && isNullWord(row, indexes[column]);
+collector.append(column, isNull ? null : field);
                 }
             }
             collector.flush();
         }
+    }
+
+    /** Returns whether the file writes NULL as {@code null}, as Gaia's do, which shows in a column that is not text. */
+    private static boolean hasNullWords(TableFile file, EcsvHeader header) throws IOException {
+        List<ColumnSchema> typedColumns = header.masks().getDataColumns().stream()
+                .filter(column -> column.type() != DataType.VARCHAR)
+                .toList();
+        try (CsvRows rows = new CsvRows(file, header.csvHeader(), FileSplit.createWholeFile(0))) {
+            int[] indexes = ColumnNames.findAll(file, rows.getNames(), typedColumns);
+            CsvRow row;
+            for (int rowCount = 0; rowCount < SAMPLE_ROW_COUNT && (row = rows.readRow()) != null; rowCount++) {
+                for (int index : indexes) {
+                    if (isNullWord(row, index)) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+    }
+
+    private static boolean isNullWord(CsvRow row, int index) {
+        return row.fields().get(index).equals("null") && !row.quoted().get(index);
     }
 }

@@ -24,7 +24,7 @@ import uk.ac.starlink.table.TableSink;
 /** The first table extension of a FITS file. A split of a binary table is a run of rows. */
 final class FitsFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
-    private static final long MAXIMUM_BATCH_BYTES = 16 << 20;
+    
 
     private final FitsTable table;
 
@@ -34,7 +34,7 @@ final class FitsFormat implements TableFormat {
 
     static TableFormat detectFormat(TableFile file) throws IOException {
         FitsTable table = FitsTable.findFirstTable(file);
-        return table.isBinary() ? new FitsFormat(table) : new AsciiFormat(table.extensionIndex());
+        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat(table);
     }
 
     @Override
@@ -69,18 +69,14 @@ final class FitsFormat implements TableFormat {
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
         try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), Long.MAX_VALUE));
                 FitsHeap heap = table.openHeap(file)) {
-            long flushedBytes = 0;
+            
             for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
                 rows.readFully(row.array());
                 for (int column = 0; column < indexes.length; column++) {
                     collector.append(column, fields.get(indexes[column]).readCell(row, heap));
                 }
                 collector.finishRow();
-                long byteCount = rowCount * table.rowBytes() + heap.getReadByteCount();
-                if (byteCount - flushedBytes >= MAXIMUM_BATCH_BYTES) {
-                    collector.flush();
-                    flushedBytes = byteCount;
-                }
+                
             }
             file.verifyChecksum(rows);
         }
@@ -92,19 +88,5 @@ final class FitsFormat implements TableFormat {
                 fields.stream().map(FitsField::getSchema).toList(),
                 Arrays.stream(table.header().getCards())
                         .anyMatch(card -> String.valueOf(card.getComment()).contains("ASTROPY-SERIALIZED-COLUMNS")));
-    }
-
-    /** An ASCII table extension. */
-    static final class AsciiFormat extends StilFormat {
-        private final int extensionIndex;
-
-        private AsciiFormat(int extensionIndex) {
-            this.extensionIndex = extensionIndex;
-        }
-
-        @Override
-        void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-            new FitsTableBuilder().streamStarTable(stream, sink, Integer.toString(extensionIndex));
-        }
     }
 }

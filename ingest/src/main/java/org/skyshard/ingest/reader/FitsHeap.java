@@ -21,7 +21,7 @@ final class FitsHeap implements AutoCloseable {
     private final long sizeBytes;
     private final Map<String, CountingInputStream> streams = new HashMap<>();
     private int rewindCount;
-    private long readByteCount;
+    
 
     FitsHeap(TableFile file, long startByte, long sizeBytes) {
         this.file = file;
@@ -54,13 +54,11 @@ final class FitsHeap implements AutoCloseable {
         stream.skipNBytes(startByte + offset - stream.getCount());
         byte[] bytes = new byte[(int) byteCount];
         ByteStreams.readFully(stream, bytes);
-        readByteCount += byteCount;
+        
         return ByteBuffer.wrap(bytes);
     }
 
-    long getReadByteCount() {
-        return readByteCount;
-    }
+    
 
     @Override
     public void close() throws IOException {

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import java.util.stream.IntStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,9 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
     /** The limit on a row, and on a variable-length array. */
     static final int MAXIMUM_ROW_BYTES = 16 << 20;
 
-    /** Skips images, including the tile-compressed ones, which are stored as binary tables. */
+private static final int MAXIMUM_COLUMN_COUNT = 999;
+
+    /** Skips images, and the binary tables that hold a tile-compressed image or Source Extractor's copy of an image header. */
     static FitsTable findFirstTable(TableFile file) throws IOException {
         try (InputStream stream = file.openStream()) {
             long offset = 0;
@@ -32,7 +35,7 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
                 FitsHeader header = FitsUtil.readHeader(stream);
                 offset += header.getHeaderByteCount();
                 if (String.valueOf(header.getStringValue("XTENSION")).matches("(BIN)?TABLE")
-                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE"))) {
+                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE")) && !"LDAC_IMHEAD".equals(header.getStringValue("EXTNAME"))) {
                     return createTable(file, header, index, offset);
                 }
                 stream.skipNBytes(header.getDataByteCount());
@@ -54,10 +57,25 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
             throw file.createError("the FITS table declares " + rowCount + " rows of " + rowBytes
                     + " bytes; a row must have 1 to " + MAXIMUM_ROW_BYTES + " bytes");
         }
+        if (rowCount == 1 && isColumnOriented(header)) {
+            throw file.createError("the FITS table is column-oriented (colfits): its only row holds each whole column;"
+                    + " save it as ordinary FITS");
+        }
         if (!file.isCompressed() && (double) rowCount * rowBytes > (double) (file.getByteCount() - dataOffset)) {
             throw file.createError("the FITS file is truncated: its table declares " + rowCount + " rows");
         }
         return new FitsTable(header, extensionIndex, dataOffset, rowCount, (int) rowBytes);
+    }
+
+    /** Returns whether there are several columns, and TDIM gives them all the same last dimension above 1. */
+    private static boolean isColumnOriented(FitsHeader header) throws IOException {
+        int columnCount = header.getRequiredIntValue("TFIELDS");
+        List<String> lengths = IntStream.rangeClosed(1, Math.min(columnCount, MAXIMUM_COLUMN_COUNT))
+                .mapToObj(number -> Objects.toString(header.getStringValue("TDIM" + number), "1"))
+                .map(dimensions -> dimensions.replaceAll(".*[(,]|[ )]", ""))
+                .distinct()
+                .toList();
+        return columnCount > 1 && lengths.size() == 1 && !lengths.contains("1");
     }
 
     boolean isBinary() {

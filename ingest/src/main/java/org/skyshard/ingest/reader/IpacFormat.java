@@ -1,6 +1,6 @@
 package org.skyshard.ingest.reader;
 
-import com.google.common.base.Strings;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +64,7 @@ final class IpacFormat implements TableFormat {
                 DataType inferredType = Objects.requireNonNullElse(
                         inference.getType(false, DateOrder.UNKNOWN), inference.getFallbackType());
                 DataType type = parseType(rows.getType(column), inferredType);
-                MalformedValue malformed = inference.findMalformedValue(false, DateOrder.UNKNOWN);
+                MalformedValue malformed = inference.findMalformedValue(false, DateOrder.UNKNOWN, true);
                 if (type == null && malformed != null) {
                     typeErrors.put(column, malformed.formatMessage(file, names.get(column)));
                 }
@@ -82,10 +82,7 @@ final class IpacFormat implements TableFormat {
             IpacRows rows = new IpacRows(file, text);
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);
-            for (List<String> fields; (fields = rows.readRow()) != null; collector.finishRow()) {
-                for (int column = 0; column < indexes.length; column++) {
-                    collector.append(column, Strings.emptyToNull(fields.get(indexes[column])));
-                }
+            for (List<String> fields; (fields = rows.readRow()) != null; ) { collector.addTextRow(fields, indexes);
             }
             collector.flush();
         }

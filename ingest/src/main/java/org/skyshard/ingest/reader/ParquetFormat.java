@@ -1,5 +1,10 @@
 package org.skyshard.ingest.reader;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.schema.FileSchema;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
@@ -38,6 +43,9 @@ public final class ParquetFormat implements TableFormat {
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
 
+    /** Less than half of the smallest G1 region. */
+    private static final String RANGE_BYTES = "500000";
+
     private static final int DECODER_KIBIBYTES =
             Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
     /** Limits how many wide files this process decodes at once. */
@@ -46,6 +54,9 @@ public final class ParquetFormat implements TableFormat {
     static {
         // The library's only control of its read-ahead, whose default is 8 decoded pages of every column.
         System.getProperties().putIfAbsent("hardwood.internal.maxOutstanding", "2");
+        // Each column holds two ranges of the file in the heap, whose default size is 128 MB.
+        System.getProperties().putIfAbsent("hardwood.internal.sequentialChunkSize", RANGE_BYTES);
+        System.getProperties().putIfAbsent("hardwood.internal.maxCoalescedBytes", RANGE_BYTES);
     }
 
     private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
@@ -101,14 +112,13 @@ public final class ParquetFormat implements TableFormat {
             String[] paths = Arrays.stream(indexes)
                     .mapToObj(index -> fileColumns.get(index).getPath())
                     .toArray(String[]::new);
-            // A projection would take a dot in a column's name for a struct, so such a column is read with all the
-            // others.
-            boolean isProjected = Arrays.stream(paths).noneMatch(path -> path.contains("."));
+            boolean isProjected = canProject(reader.getFileSchema(), paths);
+            List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
+            removePageIndexes(rowGroups);
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
-                    .batchSize(Math.clamp(
-                            BATCH_VALUE_COUNT / columns.size(), MINIMUM_BATCH_ROW_COUNT, MAXIMUM_BATCH_ROW_COUNT))
+                    .batchSize(computeBatchRowCount(rowGroups, isProjected ? indexes : IntStream.range(0, fileColumns.size()).toArray()))
                     .build()) {
                 for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
                     List<ColumnVector> vectors = new ArrayList<>();
@@ -124,6 +134,32 @@ public final class ParquetFormat implements TableFormat {
                 }
             }
         }
+    }
+
+    /** A projection takes a dot in a name for a struct, and a name without one for the first leaf that has it at any depth. */
+    private static boolean canProject(FileSchema schema, String[] paths) {
+        Map<String, String> pathsByLeafName = new HashMap<>();
+        schema.getColumns().forEach(leaf -> pathsByLeafName.putIfAbsent(leaf.name(), leaf.fieldPath().toString()));
+        return Arrays.stream(paths).allMatch(path -> !path.contains(".") && path.equals(pathsByLeafName.get(path)));
+    }
+
+    /** With a page index, the library keeps every range that it has read until the end of the row group. */
+    private static void removePageIndexes(List<RowGroup> rowGroups) {
+        rowGroups.forEach(rowGroup ->
+                rowGroup.columns().replaceAll(chunk -> new ColumnChunk(chunk.metaData(), null, null, null, null)));
+    }
+
+    /** Each element of a list counts as a value. */
+    private static int computeBatchRowCount(List<RowGroup> rowGroups, int[] indexes) {
+        long rowValueCount = rowGroups.stream()
+                .filter(rowGroup -> rowGroup.numRows() > 0)
+                .mapToLong(rowGroup -> Arrays.stream(indexes)
+                                .mapToLong(index -> rowGroup.columns().get(index).metaData().numValues())
+                                .sum()
+                        / rowGroup.numRows())
+                .reduce(1, Math::max);
+        int minimumRowCount = Math.clamp((long) MINIMUM_BATCH_ROW_COUNT * indexes.length / rowValueCount, 1, MINIMUM_BATCH_ROW_COUNT);
+        return Math.clamp(BATCH_VALUE_COUNT / rowValueCount, minimumRowCount, MAXIMUM_BATCH_ROW_COUNT);
     }
 
     private static AstropyMasks findMasks(ParquetFileReader reader, List<ParquetColumn> columns) {

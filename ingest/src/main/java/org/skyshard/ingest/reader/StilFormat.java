@@ -24,7 +24,7 @@ import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableSink;
 
 /** A format that the STIL library streams row by row. */
-abstract sealed class StilFormat implements TableFormat permits FitsFormat.AsciiFormat, MrtFormat, VoTableFormat {
+abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat, VoTableFormat {
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 

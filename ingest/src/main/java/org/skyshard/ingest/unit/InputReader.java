@@ -33,14 +33,12 @@ final class InputReader {
         for (InputSplit split : unit.getSplitsList()) {
             InputReader reader = new InputReader(table, split);
             long fileSource = InputSplits.getSource(unit.getUnit(), unitRow) - split.getFirstRow();
-            InputSplits.checkUnchanged(split);
             ColumnGroups.readSplit(split, table.columns(), context, rows -> {
                 context.checkCancelled();
                 reader.validateRows(rows);
                 consumer.acceptRows(fileSource + reader.fileRow, rows);
                 reader.fileRow += rows.rowCount();
             });
-            InputSplits.checkUnchanged(split);
             unitRow += split.getRowCount();
         }
     }

@@ -1,5 +1,8 @@
 package org.skyshard.ingest.unit;
 
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +37,7 @@ public final class InputSplits {
 
     private InputSplits() {}
 
-    /** Returns a split without rows that identifies the file's present contents by size and modification time. */
+    /** Returns a split without rows that identifies the file's present contents by size and times. */
     public static InputSplit describeFile(int table, TableFile file) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
@@ -44,6 +47,7 @@ public final class InputSplits {
                     .setName(file.name())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
+ .setChangedNanos(((FileTime) Files.getAttribute(file.path(), "unix:ctime")).to(TimeUnit.NANOSECONDS))
                     .build();
         } catch (IOException e) {
             throw file.createError(
@@ -51,12 +55,22 @@ public final class InputSplits {
         }
     }
 
-    public static void checkUnchanged(InputSplit split) {
+    private static void checkUnchanged(InputSplit split) {
         InputSplit present = describeFile(split.getTable(), getFile(split));
         if (present.getFileSize() != split.getFileSize() || present.getModifiedMillis() != split.getModifiedMillis()) {
             throw getFile(split)
                     .createError(
                             "the file changed during the load, or differs between machines in size or modification time");
+        }
+    }
+
+    /** Runs {@code read}. A change of the file before or during it is the error, whatever else it has caused. */
+    private static <T> T readUnchanged(InputSplit split, Supplier<T> read) {
+        checkUnchanged(split);
+        try {
+            return read.get();
+        } finally {
+            checkUnchanged(split);
         }
     }
 
@@ -84,12 +98,12 @@ public final class InputSplits {
         if (idIndex >= 0) {
             storedColumns.remove(idIndex);
         }
-        HivePartitions.readSplit(
+        readUnchanged(split, () -> { HivePartitions.readSplit(
                 getFile(split),
                 toFileSplit(split),
                 storedColumns,
                 split.getPartitionColumnsList(),
-                idIndex < 0 ? consumer : GeneratedIds.insertIds(split, idIndex, consumer));
+                idIndex < 0 ? consumer : GeneratedIds.insertIds(split, idIndex, consumer)); return split; });
     }
 
     /** Returns a message that holds only the columns. */
@@ -123,8 +137,7 @@ public final class InputSplits {
         UnitResult.Builder result = UnitResult.newBuilder();
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
-            checkUnchanged(file);
-            FileLayout layout = TableFiles.inspect(getFile(file));
+            FileLayout layout = readUnchanged(file, () -> TableFiles.inspect(getFile(file)));
             List<String> storedNames = ColumnNames.getNames(layout.columns());
             List<ColumnSchema> addedColumns = partitionColumns.stream()
                     .filter(column -> ColumnNames.find(storedNames, column.name()) < 0)

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.manifest;
 
+import org.skyshard.common.schema.ReleaseSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,6 +156,21 @@ class ManifestTest {
         writeFile("b.tbl", formatIpacStar("pm", "arcsec/yr"));
         assertThatThrownBy(() -> resolveSchemas(manifest))
                 .hasMessageStartingWith("b.tbl: the column pm has the unit arcsec/yr, but mas / yr");
+    }
+
+    @Test
+    void rejectsFloatingPointParentIdsOfAParentWithTextIds() throws IOException {
+        writeFile("star.csv", "ID,RA,Dec\n1,10,20\n1A,10,20\n");
+        assertThatThrownBy(() -> resolveSchemas(VALID))
+                .hasMessageContaining("the parent ID 'star_id' is DOUBLE, but the parent's ID is VARCHAR");
+        writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,late,2,1\n");
+        assertThat(resolveSchemas(VALID).getLast().columns().getFirst().type()).isEqualTo(DataType.VARCHAR);
+    }
+
+    @Test
+    void exportsAControlCharacterAsText() throws IOException {
+        List<TableSchema> tables = resolveSchemas(VALID.replace("nJy}", "nJy, description: \"a\\ab\"}"));
+        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 0, tables))).contains("\"a\\ab\"");
     }
 
     private static String formatIpacStar(String column, String unit) {

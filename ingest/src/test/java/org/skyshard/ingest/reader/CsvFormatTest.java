@@ -90,7 +90,22 @@ class CsvFormatTest {
             name,3.6,4.5~M31,1.5,2.5 => [name, 3.6, 4.5] [[M31, 1.5, 2.5]]
             star,"3.6"~Vega,1.5 => [star, 3.6] [[Vega, 1.5]]
             id,x~1,1.5~#2,2.5~#N/A,3.5 => [id, x] [[1, 1.5], [null, 3.5]]
-            tag,x~#a,1.5~b,2.5 => [tag, x] [[#a, 1.5], [b, 2.5]]
+            tag,x~"#a",1.5~b,2.5 => [tag, x] [[#a, 1.5], [b, 2.5]]
+            tag,x~#a,1.5~#b,2.5 => [tag, x] [[#a, 1.5], [#b, 2.5]]
+            tag,x~a,1.5~# faint, too~b,2.5 => [tag, x] [[a, 1.5], [b, 2.5]]
+            name~Vega~# faint~Deneb => [name] [[Vega], [Deneb]]
+            id, "x", ra~1, "NGC 224, core" , 10.5 => [id, x, ra] [[1, NGC 224, core, 10.5]]
+            x;RA, deg;Dec, deg~1;10,5;20,25~2;11,5;21,25 => [x, RA, deg, Dec, deg] [[1, 10.5, 20.25], [2, 11.5, 21.25]]
+            name,flux~,(nmgy)~M31,1.5 => [name, flux] [[M31, 1.5]]
+            name,flux~text,[erg/s]~M31,1.5 => [name, flux] [[M31, 1.5]]
+            Targets, run 2~Object ID,mag~1,1.5~2,2.5 => [Object ID, mag] [[1, 1.5], [2, 2.5]]
+            `# id s~  1  "a \\"q\\" b\\\\"` => [id, s] [[1, a "q" b\\]]
+            tyc~1234-5-1~9012-11-2 => [tyc] [[1234-5-1], [9012-11-2]]
+            d,m~-0,30~12,5 => [d, m] [[-0.0, 30], [12.0, 5]]
+            "catalog name" "n"~NGC 224~NGC 598 => [catalog name, n] [[NGC, 224], [NGC, 598]]
+            x,refs~1.5,"1,2"~2.5,"3,4"~3.5,5 => [x, refs] [[1.5, 1,2], [2.5, 3,4], [3.5, 5]]
+            "x","s"~1,"1.5"~2,"2.5"~3,"1.5x" => [x, s] [[1, 1.5], [2, 2.5], [3, 1.5x]]
+            "x"\t"s"~1\t"C:\\temp" => [x, s] [[1, C:\\temp]]
             `#a,b,c,d~1,,,~2,3,4,5` => [a, b, c, d] [[1, null, null, null], [2, 3, 4, 5]]
             `#a,b,c~x,y,1~z,w,2` => [a, b, c] [[x, y, 1], [z, w, 2]]
             `# id ra dec~1 10.5 -5.5~2 20.25 6.5` => [id, ra, dec] [[1, 10.5, -5.5], [2, 20.25, 6.5]]
@@ -181,6 +196,7 @@ class CsvFormatTest {
     @CsvSource(delimiter = '|', textBlock = """
             9007199254740993 | DOUBLE | would lose digits in a DOUBLE column
             03/02/2024 | TIMESTAMP | does not show the order of day and month
+            1.152921504606847e+18 | BIGINT | is a floating-point number that is too large to identify one BIGINT
             45322 | TIMESTAMP | is not a valid TIMESTAMP, because a number may be an MJD
             """)
     void refusesAValueThatTheTablesTypeWouldChange(String value, DataType type, String problem) throws IOException {
@@ -188,6 +204,19 @@ class CsvFormatTest {
         FileSplit split = TableFiles.inspect(file).splits().getFirst();
         assertThatThrownBy(() -> TableFiles.read(file, split, List.of(new ColumnSchema("x", type)), _ -> {}))
                 .hasMessageStartingWith("t, row 1, column x: '" + value + "' " + problem);
+    }
+
+    @Test
+    void keepsACarriageReturnInsideQuotes() throws IOException {
+        assertThat(getRows(readTable("id,s\n1,\"a\rb\"\n2,c\n".getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of(1L, "a\rb"), List.of(2L, "c"));
+    }
+
+    /** Known issue: no rule can tell this file from one whose column is named Vega. The inner assertion is expected to fail. */
+    @Test
+    void losesTheFirstRowOfAHeaderlessListOfWords() throws IOException {
+        List<List<Object>> rows = getRows(readTable("Vega\nSirius\nDeneb\n".getBytes(StandardCharsets.UTF_8)));
+        assertThatThrownBy(() -> assertThat(rows).hasSize(3)).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -237,6 +266,26 @@ class CsvFormatTest {
                 "====~name~====~Vega~==== | t: the file is a reStructuredText table",
                 "`+------+~| name |~+------+~| Vega |~+------+` | t: the file is a table with drawn borders",
                 "title~name~----~Vega~[EOD] | t: the file is a Starlink TST table",
+                "tag,x~#a,1.5~b,2.5 | t: line 2 starts with #, and may be a comment or a row",
+                "a,b,c~1,2,3~# see,\"x~4,5,6~# y\"~7,8,9 | t: the comment at line 3 opens a quote",
+                "name,mag~M31,(saturated)~M32,8.1~M33,5.7 | t, row 1, column mag: '(saturated)' is text",
+                "x,kind,f~A,star,no flux~B,qso,0.5~C,qso,0.25 | t, row 1, column f: 'no flux' is text",
+                "a\tb~1\t1.5~2\t12,5~3\t2.5 | t, row 2, column b: '12,5' is a number with a decimal comma",
+                "a,b~1,1.5~2,\"12,5\"~3,2.5 | t, row 2, column b: '12,5' is a number with a decimal comma",
+                "a;b~1;1.234~2;999,5 | t, row 2, column b: '999,5' is a number with a decimal comma",
+                "a;b~1,5;2~2,5;2.1 | t, row 1, column a: '1,5' is a number with a decimal comma",
+                "a~1.5~12.05.2024~2.5 | t, row 2, column a: '12.05.2024' is a date, but 2 other values",
+                "a;b~1;1,5~2;FALSE~3;2,5 | t, row 2, column b: 'FALSE' is a Boolean",
+                "a~2024-01-05~45322~2024-01-06 | t, row 2, column a: '45322' is a number",
+                "\"a\"~\"1.5\"~\"2.5\"~\"2.5x\" | t, row 3, column a: '2.5x' is text",
+                "a~1152921504606847000~1.5 | t, row 1, column a: '1152921504606847000' would lose digits",
+                "host galaxy~NGC 224~NGC 598 | t: the file may have one column of designations",
+                "- name: Vega~  type: star~- name: Deneb | t: the file is YAML",
+                "[~\"Vega\"~] | t: the file is JSON",
+                "`{| class=wikitable~! name~|-~| Vega~|}` | t: the file is a wiki",
+                "INSERT INTO t VALUES (1);~INSERT INTO t VALUES (2); | t: the file is SQL",
+                "fk5~circle(1.5,2.5,1)~circle(2.5,2.5,1) | t: the file is a DS9 region file",
+                "a\tb~1\t\"x, \\nu\" | t: the backslashes in field 2 of line 2 may be text",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

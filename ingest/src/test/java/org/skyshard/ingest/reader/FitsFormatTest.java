@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.primitives.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,6 +116,40 @@ class FitsFormatTest {
         assertThat(readTable(bytes).batches()).hasSize(1);
         bytes[bytes.length - 8] ^= 1;
         assertThatThrownBy(() -> readTable(bytes)).hasMessageStartingWith("t: the gzip data is damaged");
+    }
+
+    @Test
+    void rejectsAMalformedNumberInAnAsciiTable() throws IOException {
+        String cards = "XTENSION='TABLE' NAXIS1=8 NAXIS2=3 TFIELDS=1 TTYPE1='x' TBCOL1=1 TFORM1='F8.3' TNULL1='*'";
+        assertThat(CsvFormatTest.getRows(readTable(createFile(formatExtension(cards, "   1.500       *   2.5e1")))))
+                .hasToString("[[1.5], [null], [25.0]]");
+        assertThatThrownBy(() -> readTable(createFile(formatExtension(cards, "   1.500           2.5O0"))))
+                .hasMessage("t, row 3, column x: '2.5O0' is not a valid DOUBLE");
+    }
+
+    @Test
+    void rejectsAColumnOrientedTable() {
+        String cards = "XTENSION='BINTABLE' NAXIS1=6 NAXIS2=1 TFIELDS=2 TFORM1='2B' TDIM1='(2)' TFORM2='4A' TDIM2='(2,2)'";
+        assertThatThrownBy(() -> readTable(createFile(formatExtension(cards, "12abcd"))))
+                .hasMessageContaining("column-oriented");
+    }
+
+    @Test
+    void skipsSourceExtractorsImageHeader() throws IOException {
+        String cards = "XTENSION='BINTABLE' NAXIS1=1 NAXIS2=1 TFIELDS=1 TFORM1='A' EXTNAME='LDAC_%s'";
+        byte[] bytes = createFile(
+                formatExtension(cards.formatted("IMHEAD"), "h"), formatExtension(cards.formatted("OBJECTS"), "o"));
+        assertThat(CsvFormatTest.getRows(readTable(bytes))).containsExactly(List.of("o"));
+    }
+
+    private static byte[] formatExtension(String cards, String data) {
+        return Bytes.concat(
+                formatHeader(cards.replaceFirst(" ", " BITPIX=8 NAXIS=2 PCOUNT=0 GCOUNT=1 ")),
+                String.format("%-2880s", data).getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static byte[] createFile(byte[]... extensions) {
+        return Bytes.concat(formatHeader("SIMPLE=T BITPIX=8 NAXIS=0"), Bytes.concat(extensions));
     }
 
     private TableFiles.Table readTable(byte[] bytes) throws IOException {

@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import java.util.ArrayList;
+import org.skyshard.common.vector.Batches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
@@ -228,6 +230,85 @@ class TableFilesTest {
                 """.formatted("=".repeat(80), "-".repeat(80));
         assertThat(getRows(readTable(text))).containsExactly(List.of("NGC 224", 3.4), Arrays.asList("M33", null));
         assertThatThrownBy(() -> readTable(text.replace(" 3.4", " 3,4"))).hasMessageContaining("3,4");
+    }
+
+    @Test
+    void readsMrtRowsInUtf8WithoutTrailingSpaces() throws IOException {
+        String text = """
+                Title:
+                Byte-by-byte Description of file: table.dat
+                %1$s
+                   Bytes Format Units Label Explanations
+                %1$s
+                   1-  5 F5.2   mag   x     [-10/9]?=-9 A magnitude, whose description
+                                            continues
+                   7- 11 F5.2   mag   y     ?=0 Another
+                  13- 18 A6     ---   name  Designation
+                %1$s
+                Note (1): None
+                %1$s
+                -9.00  0.50 η Car
+                -9.50  0.00
+                """.formatted("-".repeat(80));
+        TableFiles.Table table = readTable(text);
+        assertThat(table.columns().getFirst().description()).isEqualTo("A magnitude, whose description continues");
+        assertThat(getRows(table)).containsExactly(Arrays.asList(null, 0.5, "η Car"), Arrays.asList(-9.5, null, null));
+        assertThat(getRows(readTable(text + "  \n\n"))).hasSize(2);
+assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file is truncated");
+        assertThatThrownBy(() -> readTable(text.replace("-9.50 ", "-9.505"))).hasMessageContaining("at position 6");
+    }
+
+    @Test
+    void readsGaiasNullInEcsvStringsOnlyIfNumbersHaveIt() throws IOException {
+        String text = """
+                # %ECSV 1.0
+                # ---
+                # delimiter: ','
+                # datatype: [{name: x, datatype: int32}, {name: s, datatype: string}]
+                x,s
+                1,null
+                null,"null"
+                """;
+        assertThat(getRows(readTable(text))).containsExactly(Arrays.asList(1, null), Arrays.asList(null, "null"));
+        assertThat(getRows(readTable(text.replace("null,", "2,"))).getFirst()).containsExactly(1, "null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"9007199254740992::DOUBLE", "16777216::REAL"})
+    void rejectsAFloatingPointValueThatIdentifiesNoInteger(String value) throws SQLException {
+        TableFile file = new TableFile(
+                writeParquet("SELECT unnest([" + value + " - 1, " + value + "]) id", "COMPRESSION snappy"), "t");
+        FileSplit split = TableFiles.inspect(file).splits().getFirst();
+        assertThatThrownBy(() -> TableFiles.read(file, split, List.of(new ColumnSchema("id", DataType.BIGINT)), _ -> {}))
+                .hasMessageContainingAll("row 2", "too large to identify one BIGINT");
+    }
+
+    @Test
+    void readsAParquetColumnThatANestedFieldPrecedesOrSpacesSurround() throws SQLException {
+        TableFile file = new TableFile(
+                writeParquet("SELECT [{'ra': 1}] lc, 2 ra, 3 \" mag\"", "COMPRESSION snappy"), "t");
+        List<List<Object>> rows = new ArrayList<>();
+        for (String name : List.of("ra", "mag")) {
+            TableFiles.read(
+                    file,
+                    TableFiles.inspect(file).splits().getFirst(),
+                    List.of(new ColumnSchema(name, DataType.INTEGER)),
+                    batch -> rows.addAll(Batches.toRows(batch)));
+        }
+        assertThat(rows).containsExactly(List.of(2), List.of(3));
+    }
+
+    @Test
+    void boundsTheBatchesOfLongParquetLists() throws SQLException {
+        Path path = writeParquet("SELECT range(i, i + 1500) x FROM range(1000) t(i)", "COMPRESSION snappy");
+        assertThat(TableFiles.readTable(path, "t", Long.MAX_VALUE).batches())
+                .allSatisfy(batch -> assertThat(Batches.getByteSize(batch)).isLessThan(4 << 20));
+    }
+
+    @Test
+    void boundsTheBatchesOfLongTextValues() throws IOException {
+        assertThat(readTable("id,x\n" + ("1," + "x".repeat(30_000) + "\n").repeat(500)).batches())
+                .allSatisfy(batch -> assertThat(Batches.getByteSize(batch)).isLessThan(8 << 20));
     }
 
     @Test

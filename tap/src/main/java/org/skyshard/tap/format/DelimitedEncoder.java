@@ -1,5 +1,6 @@
 package org.skyshard.tap.format;
 
+import org.skyshard.ingest.reader.column.TextValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class DelimitedEncoder implements ResultEncoder {
     }
 
     private void appendString(byte[] data, int start, int end, OutputBuffer target) {
-        boolean quoted = start == end || data[start] == ' ' || data[end - 1] == ' ';
+        boolean quoted = start == end || data[start] == ' ' || data[end - 1] == ' ' || isReserved(data, start, end);
         for (int index = start; index < end && !quoted; index++) {
             byte value = data[index];
             quoted = value == delimiter || value == '"' || (value >= 0 && value < ' ');
@@ -79,5 +80,10 @@ final class DelimitedEncoder implements ResultEncoder {
             }
         }
         target.write('"');
+    }
+
+    /** Returns whether the unquoted string would be read back as a comment or as NULL. */
+    private static boolean isReserved(byte[] data, int start, int end) {
+        return data[start] == '#' || TextValues.isNullText(data, start, end);
     }
 }

@@ -9,14 +9,14 @@ import org.skyshard.ingest.reader.input.TableFile;
 public final class ColumnNames {
     private ColumnNames() {}
 
-    /** Returns the index of the exact name, else of the only name that differs in letter case, else -1. */
+    /** Returns the index of the exact name, else of the only name that differs in letter case or surrounding spaces, else -1. */
     public static int find(List<String> names, String name) {
         int exactIndex = names.indexOf(name);
         if (exactIndex >= 0) {
             return exactIndex;
         }
         int[] matches = IntStream.range(0, names.size())
-                .filter(index -> names.get(index).equalsIgnoreCase(name))
+                .filter(index -> names.get(index).strip().equalsIgnoreCase(name.strip()))
                 .toArray();
         return matches.length == 1 ? matches[0] : -1;
     }

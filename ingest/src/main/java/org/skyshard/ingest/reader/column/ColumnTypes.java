@@ -26,6 +26,10 @@ public final class ColumnTypes {
         return isNumeric(left) && isNumeric(right) ? DataType.DOUBLE : DataType.VARCHAR;
     }
 
+    public static boolean isInteger(DataType type) {
+        return INTEGER_TYPES.contains(type);
+    }
+
     public static boolean isNumeric(DataType type) {
         return INTEGER_TYPES.contains(type) || type == DataType.REAL || type == DataType.DOUBLE;
     }

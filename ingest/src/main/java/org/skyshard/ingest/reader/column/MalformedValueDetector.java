@@ -23,7 +23,7 @@ public final class MalformedValueDetector {
     private static final Pattern ANNOTATED_NUMBER =
             Pattern.compile("(?i)totals?|\\([\\d.]+\\)|[\\d.]+[-:?*]|[<>~] ?-?[\\d.]+");
     /** Designations such as 61A occur among integers, so a column of integers needs a larger majority. */
-    private static final int INTEGERS_PER_TEXT_VALUE = 9;
+    static final int INTEGERS_PER_TEXT_VALUE = 9;
 
     private static final int CONCLUSIVE_TEXT_COUNT = 1000;
 
@@ -35,6 +35,7 @@ public final class MalformedValueDetector {
     private long firstRow;
     private @Nullable String firstValue;
     private boolean isText;
+private boolean hasQuotedText;
 
     /** Returns whether the column is known to hold text, so that further values need not be added. */
     boolean isText() {
@@ -59,13 +60,15 @@ public final class MalformedValueDetector {
             } else {
                 textCount++;
             }
-            isText = isQuoted || textCount > Math.max(CONCLUSIVE_TEXT_COUNT, integerCount + otherTypedCount);
+            hasQuotedText |= isQuoted;
+isText = textCount > Math.max(CONCLUSIVE_TEXT_COUNT, integerCount + otherTypedCount);
         }
     }
 
+    /** @param quotesMarkText whether the file has unquoted values, so that a quoted one is meant as text */
     @Nullable
-    MalformedValue findMalformedValue() {
-        if (isText || firstValue == null) {
+    MalformedValue findMalformedValue(boolean quotesMarkText) {
+        if (isText || hasQuotedText && quotesMarkText || firstValue == null) {
             return null;
         }
         String value = ValueConverter.quoteValue(firstValue);

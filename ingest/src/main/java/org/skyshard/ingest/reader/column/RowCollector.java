@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.column;
 
+import com.google.common.base.Strings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,10 +13,14 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /** Turns the rows of a row-oriented file into batches. */
 public final class RowCollector {
+    /** Ends a batch of long strings or arrays early. */
+    private static final long MAXIMUM_BATCH_CHARACTER_COUNT = 4 << 20;
+
     private final BatchBuilder builder;
     private final ValueConverter[] converters;
     private final Consumer<Batch> consumer;
     private long row;
+private long characterCount;
 
     public RowCollector(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
         this.row = split.firstRow();
@@ -27,17 +32,29 @@ public final class RowCollector {
 
     public void append(int column, @Nullable Object value) {
         converters[column].append(value, row);
+        if (value instanceof String || value instanceof ArrayText) {
+            characterCount += value.toString().length();
+        }
+    }
+
+    /** Adds a whole row. {@code indexes} selects each column's field, which is empty if NULL. */
+    public void addTextRow(List<String> fields, int[] indexes) {
+        for (int column = 0; column < indexes.length; column++) {
+            append(column, Strings.emptyToNull(fields.get(indexes[column])));
+        }
+        finishRow();
     }
 
     public void finishRow() {
         row++;
         builder.commitRows(1);
-        if (builder.getRowCount() == Batch.TARGET_ROW_COUNT) {
+        if (builder.getRowCount() == Batch.TARGET_ROW_COUNT || characterCount >= MAXIMUM_BATCH_CHARACTER_COUNT) {
             flush();
         }
     }
 
     public void flush() {
+characterCount = 0;
         if (builder.getRowCount() > 0) {
             consumer.accept(builder.build());
         }

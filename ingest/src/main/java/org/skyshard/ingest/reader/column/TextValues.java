@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader.column;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import java.math.BigDecimal;
@@ -28,6 +30,7 @@ import org.skyshard.common.DataType;
 public final class TextValues {
     private static final Set<String> NULL_SPELLINGS =
             Set.of("NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>");
+    private static final String NULL_INITIALS = NULL_SPELLINGS.stream().map(text -> text.substring(0, 1)).distinct().collect(Collectors.joining());
     private static final Set<String> NON_TEXT_NULL_SPELLINGS =
             Set.of("null", "none", "nan", "-nan", "+nan", "na", "n/a", "nat", "-", "--", "---");
     private static final Set<String> INFINITY_SPELLINGS =
@@ -56,6 +59,9 @@ public final class TextValues {
             .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT);
 
+    /** A Tycho identifier such as 1234-5-1: a date without padding, in a year that no observation has. */
+    private static final Pattern TYCHO_IDENTIFIER = Pattern.compile("(?!1[89]|2[01])\\d{4}-(\\d-\\d\\d?|\\d\\d-\\d)");
+
     private static final Pattern TWELVE_HOUR_TIME =
             Pattern.compile("(?i) (0?[1-9]|1[0-2])(:[\\d:.]+)[ \u202f]?([AP])M$");
 
@@ -69,6 +75,14 @@ public final class TextValues {
     /** Returns whether an unquoted field means NULL in a VARCHAR column. */
     public static boolean isNullText(String text) {
         return text.isEmpty() || text.length() <= LONGEST_NULL_SPELLING && NULL_SPELLINGS.contains(text);
+    }
+
+    /** {@link #isNullText(String)} for UTF-8 bytes; few strings are decoded. */
+    public static boolean isNullText(byte[] data, int start, int end) {
+        return end - start > 1
+                && end - start <= LONGEST_NULL_SPELLING
+                && NULL_INITIALS.indexOf(data[start]) >= 0
+                && isNullText(new String(data, start, end - start, StandardCharsets.UTF_8));
     }
 
     /** Returns whether a field means NULL in a column of any other type. */
@@ -97,7 +111,7 @@ public final class TextValues {
         if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
             return DataType.BOOLEAN;
         }
-        boolean mayBeDate = digitCount == 4
+        boolean mayBeDate = digitCount == 4 && !TYCHO_IDENTIFIER.matcher(text).matches()
                 || digitCount <= 2 && YEAR_LAST_DATE.matcher(text).lookingAt();
         return mayBeDate && parseTimestamp(text) != null ? DataType.TIMESTAMP : DataType.VARCHAR;
     }
@@ -141,7 +155,9 @@ public final class TextValues {
             return true;
         }
         BigDecimal exact = new BigDecimal(normalizeExponent(number)).stripTrailingZeros();
-        MathContext precision = new MathContext(exact.precision(), RoundingMode.HALF_EVEN);
+        // The trailing zeros of a 64-bit integer are digits, unless it is as round as a measurement.
+        boolean isIdentifier = exact.precision() > SAFE_DOUBLE_DIGITS && exact.scale() < 0 && Math.abs(rounded) <= 0x1p64;
+        MathContext precision = isIdentifier ? MathContext.UNLIMITED : new MathContext(exact.precision(), RoundingMode.HALF_EVEN);
         return new BigDecimal(rounded, precision).compareTo(exact) != 0;
     }
 

@@ -20,7 +20,8 @@ public final class TypeInference {
     private static final int EXACT_DOUBLE_DIGITS = 15;
 
     private final MalformedValueDetector detector = new MalformedValueDetector();
-    private final DateOrderInference dates = new DateOrderInference();
+    private final MixedNotationDetector notations = new MixedNotationDetector();
+private final DateOrderInference dates = new DateOrderInference();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
     private @Nullable MalformedValue groupedNumber;
@@ -34,9 +35,12 @@ public final class TypeInference {
     private boolean exceedsDouble;
     private boolean hasQuotedIdentifier;
     private boolean hasQuotedDate;
+private boolean hasUnquotedValue;
+private boolean hasNegativeZero;
 
     public void add(long row, String field, boolean isQuoted) {
-        if (hasText && detector.isText()) {
+        hasUnquotedValue |= !isQuoted && !field.isEmpty();
+if (hasText && detector.isText()) {
             return;
         }
         if (TextValues.isNullValue(field)) {
@@ -55,6 +59,7 @@ public final class TypeInference {
         }
         hasDecimalPoint |= type == DataType.DOUBLE && field.indexOf('.') >= 0;
         isWhole &= type != DataType.DECIMAL;
+hasNegativeZero |= field.equals("-0");
         pointType = widen(pointType, type);
         if (type == DataType.VARCHAR) {
             boolean isGrouped = GROUPED_NUMBER.matcher(field).matches();
@@ -72,6 +77,9 @@ public final class TypeInference {
         commaType = widen(commaType, type);
         if (type == DataType.BIGINT || type == DataType.DOUBLE || type == DataType.DECIMAL) {
             checkDigits(row, field, type, isQuoted);
+        }
+        if (type != DataType.VARCHAR) {
+            notations.addValue(row, field, type, isQuoted);
         }
         if (!detector.isText()) {
             detector.addValue(row, field, type, isQuoted);
@@ -100,7 +108,12 @@ public final class TypeInference {
     /** Returns whether the columns of a file show a decimal comma, and no decimal point. */
     public static boolean usesDecimalComma(List<TypeInference> columns) {
         return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
-                && columns.stream().noneMatch(column -> column.pointType == DataType.DOUBLE && column.hasDecimalPoint);
+                && columns.stream().noneMatch(column -> column.hasDecimalPoint && !column.hasText);
+    }
+
+    /** Returns false for a file that quotes every field, in which quotes say nothing about a value's type. */
+    public static boolean hasUnquotedValue(List<TypeInference> columns) {
+        return columns.stream().anyMatch(column -> column.hasUnquotedValue);
     }
 
     public static DateOrder findDateOrder(List<TypeInference> columns) {
@@ -121,6 +134,10 @@ public final class TypeInference {
             return DataType.VARCHAR;
         }
         DataType type = getValueType(decimalComma);
+        if (type == DataType.BIGINT && hasNegativeZero && paddedInteger == null && longNumber == null) {
+            // Only a DOUBLE keeps the sign of the degrees of a declination between 0 and -1.
+            return DataType.DOUBLE;
+        }
         return paddedInteger != null || longNumber != null && type == DataType.DOUBLE ? DataType.VARCHAR : type;
     }
 
@@ -133,7 +150,7 @@ public final class TypeInference {
     }
 
     /** Returns the value that makes a column of measurements or dates VARCHAR, or null. */
-    public @Nullable MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder) {
+    public @Nullable MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder, boolean quotesMarkText) {
         DataType type = getValueType(decimalComma);
         if (type == DataType.DOUBLE && !hasQuotedIdentifier) {
             return paddedInteger != null ? paddedInteger : longNumber;
@@ -144,7 +161,10 @@ public final class TypeInference {
         if (type != DataType.VARCHAR) {
             return null;
         }
-        return hasText ? detector.findMalformedValue() : groupedNumber;
+        if (hasText) {
+            return detector.findMalformedValue(quotesMarkText);
+        }
+        return groupedNumber != null ? groupedNumber : notations.findMalformedValue(decimalComma, quotesMarkText);
     }
 
     private static DataType widen(@Nullable DataType previous, DataType type) {

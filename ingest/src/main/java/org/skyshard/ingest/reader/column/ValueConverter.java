@@ -40,11 +40,16 @@ public final class ValueConverter {
             throw file.createError(
                     row,
                     column.name(),
-                    quoteValue(value.toString()) + describeProblem(TextValues.normalizeText(value.toString())));
+                    quoteValue(value.toString()) + describeProblem(value));
         }
     }
 
-    private String describeProblem(String text) {
+    private String describeProblem(Object value) {
+        String text = TextValues.normalizeText(value.toString());
+        if (ColumnTypes.isInteger(column.type()) && isRoundedInteger(value instanceof Number ? value : text)) {
+            return " is a floating-point number that is too large to identify one " + column.type()
+                    + "; save the column as integers, in pandas with the type Int64";
+        }
         if (column.type() == DataType.DOUBLE && TextValues.isNumber(text) && TextValues.losesDigitsAsDouble(text)) {
             return " would lose digits in a DOUBLE column; declare the column as BIGINT, DECIMAL or VARCHAR";
         }
@@ -88,7 +93,7 @@ public final class ValueConverter {
                 TextValues.inferType(text) == DataType.BIGINT
                         ? tryAppendInteger(Long.parseLong(text))
                         : text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
-                                && TextValues.isNumber(text)
+                                && TextValues.isNumber(text) && !isRoundedInteger(text)
                                 && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
         };
     }
@@ -120,9 +125,22 @@ public final class ValueConverter {
                 switch (number) {
                     case BigInteger integer -> tryAppendExact(new BigDecimal(integer));
                     case BigDecimal decimal -> tryAppendExact(decimal);
-                    case Double _, Float _ -> Double.isFinite(value) && tryAppendExact(new BigDecimal(value));
+                    case Double _, Float _ -> Double.isFinite(value) && !isRoundedInteger(number) && tryAppendExact(new BigDecimal(value));
                     default -> tryAppendInteger(number.longValue());
                 };
+        };
+    }
+
+    /** Returns whether the value is a floating-point number, or its text, to which several integers round. */
+    private static boolean isRoundedInteger(Object value) {
+        return switch (value) {
+            case Float number -> Math.ulp(number) > 1;
+            case Double number -> Math.ulp(number) > 1;
+            case String text ->
+                TextValues.isNumber(text)
+                        && text.chars().anyMatch(Character::isLetter)
+                        && isRoundedInteger(TextValues.parseNumber(text, DataType.DOUBLE));
+            default -> false;
         };
     }
 

@@ -16,12 +16,12 @@ import org.skyshard.ingest.reader.input.TableFile;
 public final class CsvHeaderDetector {
     /**
      * @param matchingRowCount the sampled rows with as many fields as the header
+     * @param typedFraction the fraction of the columns that hold numbers, dates, angles or Booleans
      * @param problem why the file cannot be read with this header
      */
     private record Candidate(
             CsvHeader header,
-            long matchingRowCount,
-            @Nullable String problem) {
+            long matchingRowCount, double typedFraction, @Nullable String problem) {
         int getFieldCount() {
             return header.names().fields().size();
         }
@@ -34,13 +34,10 @@ public final class CsvHeaderDetector {
             .thenComparing(candidate -> candidate.problem() == null)
             .thenComparingLong(Candidate::matchingRowCount)
             .thenComparing(candidate -> !candidate.header().delimiter().isSpace())
-            .thenComparingInt(Candidate::getFieldCount);
+            .thenComparingDouble(candidate -> candidate.header().delimiter().isSpace() ? 0 : candidate.typedFraction())
+.thenComparingInt(Candidate::getFieldCount);
 
     private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|]");
-    /** The name of a single column of designations such as NGC 224. */
-    private static final Pattern TWO_WORD_NAME =
-            Pattern.compile("(?i)(object|target|source|star|galaxy|common|main) (name|id)");
-
     private final Delimiter delimiter;
     private final CsvSample sample;
     private final List<CsvRow> rows;
@@ -53,8 +50,8 @@ public final class CsvHeaderDetector {
     private final boolean hasRdbExtension;
 
     private CsvHeaderDetector(TableFile file, String text, long lineOffset, Delimiter delimiter) {
-        hasCsvExtension = file.name().matches("(?i).*\\.[ct]sv(\\.gz)?");
-        hasRdbExtension = file.name().matches("(?i).*\\.rdb(\\.gz)?");
+        hasCsvExtension = file.hasExtension("[ct]sv");
+        hasRdbExtension = file.hasExtension("rdb");
         this.delimiter = delimiter;
         this.lineOffset = lineOffset;
         sample = new CsvSample(text, delimiter);
@@ -160,11 +157,27 @@ public final class CsvHeaderDetector {
     }
 
     private Candidate createCandidate(CsvRow names, List<String> units, long lastLineNumber, @Nullable String problem) {
-        SkippedRows skippedRows = delimiter.isSpace() || sample.isTyped(0) ? SkippedRows.COMMENTED : SkippedRows.EMPTY;
+        boolean hasUnmarkedRow = rows.stream().anyMatch(row -> lineOffset + row.lineNumber() > lastLineNumber);
+        SkippedRows skippedRows = delimiter.isSpace() || sample.isTyped(0)
+                ? SkippedRows.COMMENTED
+                : hasUnmarkedRow ? SkippedRows.AMBIGUOUS : SkippedRows.EMPTY;
         return new Candidate(
                 new CsvHeader(delimiter, names, units, lastLineNumber, skippedRows),
                 sample.countRows(names.fields().size()),
-                problem);
+                (double) sample.getTypedColumnCount() / Math.max(1, sample.getFieldCount()),
+                problem == null ? findDesignationProblem(names) : problem);
+    }
+
+    private @Nullable String findDesignationProblem(CsvRow names) {
+        long designationCount = rows.stream().filter(HeaderRows::isSplitDesignation).count();
+        boolean isAmbiguous = delimiter.isSpace()
+                && names.quoted().isEmpty()
+                && 2 * designationCount >= rows.size() && designationCount > 0
+                && !names.getField(0).matches("(?i)cat.*|prefix|survey|type|class|sex|band|filter");
+        return isAmbiguous
+                ? "the file may have one column of designations such as NGC 224, or two columns; name it .csv if it has"
+                        + " one, or quote the names at line " + names.lineNumber() + " if it has two"
+                : null;
     }
 
     /** Skips titles: rows that name at most half of the columns, or that a better header follows before the data. */
@@ -197,7 +210,7 @@ public final class CsvHeaderDetector {
         }
         int widthGain = Math.abs(sample.getFieldCount() - countNames(previous))
                 - Math.abs(sample.getFieldCount() - countNames(row));
-        return widthGain >= 0 && sample.countCommonLabels(row) > sample.countCommonLabels(previous)
+        return (widthGain > 0 || widthGain == 0 && sample.hasUnambiguousLabel(row)) && sample.countCommonLabels(row) > sample.countCommonLabels(previous)
                 || widthGain > 0
                         && (sample.countLabels(row) > 1 || previous.fields().size() != sample.getFieldCount());
     }
@@ -232,7 +245,7 @@ public final class CsvHeaderDetector {
         CsvRow names = candidate.header().names();
         String line = String.join(" ", names.fields());
         if (names.quoted().isEmpty() && OTHER_DELIMITER.matcher(line).find()
-                || TWO_WORD_NAME.matcher(line).matches()) {
+                || HeaderRows.isTwoWordName(line)) {
             return false;
         }
         boolean hasMeasurements = sample.getTypedColumnCount() > 1

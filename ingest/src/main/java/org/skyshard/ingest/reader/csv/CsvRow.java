@@ -1,5 +1,8 @@
 package org.skyshard.ingest.reader.csv;
 
+import java.util.function.Function;
+import java.util.function.Predicate;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CommentStrategy;
@@ -13,19 +16,37 @@ import java.util.regex.Pattern;
 
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
 public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
-    /** A lenient reader accepts stray quotes, which reading with the wrong delimiter produces. */
-    static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter, boolean isLenient) {
+    static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter) {
+        return createReader(text, delimiter, false);
+    }
+
+    /** Returns the first rows that match. It accepts stray quotes, which reading with the wrong delimiter produces. */
+    static List<CsvRow> parseRows(String text, Delimiter delimiter, Predicate<CsvRow> filter, int maximumRowCount) {
+        Function<Boolean, List<CsvRow>> parse = isLenient -> createReader(new StringReader(text), delimiter, isLenient).stream()
+                .filter(filter)
+                .limit(maximumRowCount)
+                .toList();
+        try {
+            return parse.apply(false);
+        } catch (CsvParseException e) {
+            return parse.apply(true);
+        }
+    }
+
+    /** FastCSV accepts either white space around quotes or stray quotes, but not both. */
+    private static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter, boolean isLenient) {
         return CsvReader.builder()
                 .fieldSeparator(delimiter.getCharacter())
                 .commentStrategy(delimiter == Delimiter.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
-                .build(new Handler(delimiter), text);
+                .trimWhitespacesAroundQuotes(!isLenient)
+.build(new Handler(delimiter), delimiter == Delimiter.WHITESPACE ? new TopcatQuoteReader(text) : text);
     }
 
     static CsvRow parseLine(long lineNumber, String line, Delimiter delimiter) {
-        return createReader(new StringReader(line), delimiter, true).stream()
+        return parseRows(line, delimiter, _ -> true, 1).stream()
                 .findFirst()
                 .map(row -> new CsvRow(lineNumber, row.fields, row.quoted))
                 .orElseGet(() -> new CsvRow(lineNumber, List.of(""), new BitSet()));

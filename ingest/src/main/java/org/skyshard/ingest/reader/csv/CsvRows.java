@@ -28,6 +28,9 @@ public final class CsvRows implements AutoCloseable {
     private final Iterator<CsvRow> rows;
     private final List<String> names;
 
+    /** A writer that quotes every name also quotes every string, and so does not mark escapes by quotes. */
+    private final boolean mayHaveTsvEscapes;
+
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
     }
@@ -37,13 +40,15 @@ public final class CsvRows implements AutoCloseable {
         this.file = file;
         this.header = header;
         names = header.getColumnNames();
+        mayHaveTsvEscapes = (header.delimiter() == Delimiter.TAB || names.size() == 1 && file.hasExtension("tsv"))
+                && header.names().quoted().cardinality() < names.size();
         // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
             text.readLine();
         }
         reader = CsvRow.createReader(
-                new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter(), false);
+                new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter());
         rows = reader.iterator();
     }
 
@@ -78,7 +83,7 @@ public final class CsvRows implements AutoCloseable {
                 throw file.createError("line " + lineNumber + " has " + fields.size()
                         + " fields, but the header at line " + header.names().lineNumber() + " has " + names.size());
             }
-            return row;
+            return mayHaveTsvEscapes && !row.quoted().isEmpty() ? TsvEscapes.decodeRow(file, lineNumber, row) : row;
         }
         return null;
     }
@@ -87,9 +92,7 @@ public final class CsvRows implements AutoCloseable {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
         if (row.startsWithHash()) {
-            return !isComplete
-                    || header.skippedRows() == SkippedRows.COMMENTED
-                            && !SPREADSHEET_ERROR.matcher(fields.getFirst()).matches();
+            return isComment(row, isComplete);
         }
         if (header.skippedRows() == SkippedRows.NONE && isComplete && fields.size() > 1) {
             return false;
@@ -100,8 +103,27 @@ public final class CsvRows implements AutoCloseable {
                 || fields.size() > 1 && fields.equals(header.names().fields());
     }
 
-    @Override
-    public void close() throws IOException {
+    /** {@code row} starts with {@code #}, and {@code isComplete} if it has a field for each column. */
+    private boolean isComment(CsvRow row, boolean isComplete) {
+        String first = row.fields().getFirst();
+        if (isComplete && (header.skippedRows() == SkippedRows.NONE || SPREADSHEET_ERROR.matcher(first).matches())) {
+            return false;
+        }
+        if (!isComplete || header.skippedRows() == SkippedRows.COMMENTED || first.startsWith("# ")) {
+            if (row.fields().stream().anyMatch(field -> field.contains("\n") || field.contains("\r"))) {
+                throw file.createError("the comment at line " + getLineNumber(row)
+                        + " opens a quote that a later line closes; remove the comment or its quote");
+            }
+            return true;
+        }
+        if (header.skippedRows() == SkippedRows.AMBIGUOUS) {
+            throw file.createError("line " + getLineNumber(row) + " starts with #, and may be a comment or a row; put a"
+                    + " space after the # if it is a comment, or quote its first value if it is a row");
+        }
+        return false;
+    }
+
+    @Override public void close() throws IOException {
         try (text) {
             reader.close();
         }

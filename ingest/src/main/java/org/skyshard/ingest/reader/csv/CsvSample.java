@@ -2,7 +2,7 @@ package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.io.StringReader;
+
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -30,10 +30,7 @@ final class CsvSample {
     private final BitSet typedColumns = new BitSet();
 
     CsvSample(String text, Delimiter delimiter) {
-        rows = CsvRow.createReader(new StringReader(text), delimiter, true).stream()
-                .filter(row -> row.getPopulatedCount() > 0 && !row.startsWithHash())
-                .limit(MAXIMUM_ROW_COUNT)
-                .toList();
+        rows = CsvRow.parseRows(text, delimiter, row -> row.getPopulatedCount() > 0 && !row.startsWithHash(), MAXIMUM_ROW_COUNT);
         Multiset<Integer> fieldCounts = HashMultiset.create();
         rows.forEach(row -> fieldCounts.add(row.fields().size()));
         fieldCount = rows.reversed().stream()
@@ -98,6 +95,13 @@ final class CsvSample {
                 .mapToObj(row::getField)
                 .filter(HeaderRows::isCommonName)
                 .count();
+    }
+
+    /** Returns whether a typed column has a common name that cannot be a remark on a missing value, such as "no flux". */
+    boolean hasUnambiguousLabel(CsvRow row) {
+        return typedColumns.stream()
+                .mapToObj(row::getField)
+                .anyMatch(field -> HeaderRows.isCommonName(field) && (!field.contains(" ") || HeaderRows.isTwoWordName(field)));
     }
 
     private long countFields(CsvRow row, FieldKind kind) {

@@ -10,8 +10,18 @@ import org.skyshard.ingest.reader.column.TextValues;
 final class HeaderRows {
     private static final Pattern RULE = Pattern.compile("[-=]*|:?-+:?");
     private static final int MINIMUM_RULE_LENGTH = 3;
-    private static final Pattern UNIT =
-            Pattern.compile("[\\[(](\\p{L}.*|-+)[\\])]|deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s");
+    private static final Pattern UNIT = Pattern.compile(
+            "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad)[\\])]");
+
+    /** A remark on a missing value may be written like this too. */
+    private static final Pattern POSSIBLE_UNIT = Pattern.compile("[\\[(](\\p{L}.*|-+)[\\])]");
+
+    /** The name of a single column of designations such as NGC 224. */
+    private static final Pattern TWO_WORD_NAME =
+            Pattern.compile("(?i)(object|target|source|star|galaxy|common|main) (name|id)");
+
+    private static final Pattern CATALOG_PREFIX = Pattern.compile(
+            "M|NGC|IC|[UP]GC|HD|HIP|HR|SAO|TYC|[TKE]P?IC|TOI|GJ|Gl|BD|ESO|Abell|ACO|Arp|Mrk|[34]C|PKS|PSR|SN|GRB|IRAS|2MASS|SDSS|WISE");
     private static final Pattern COMMON_NAME = Pattern.compile(
             "(?i)(.*[_ ])?(id|name|type|class|band|filter|object|target|source|flux)|(ra|dec?)([_j].*)?");
 
@@ -24,6 +34,17 @@ final class HeaderRows {
 
     static boolean isCommonName(String field) {
         return COMMON_NAME.matcher(field).matches();
+    }
+
+    static boolean isTwoWordName(String field) {
+        return TWO_WORD_NAME.matcher(field).matches();
+    }
+
+    /** Returns whether the row may be one designation such as NGC 224 that was split at its space. */
+    static boolean isSplitDesignation(CsvRow row) {
+        return row.fields().size() == 2
+                && row.quoted().isEmpty()
+                && CATALOG_PREFIX.matcher(row.getField(0)).matches();
     }
 
     /** Returns whether the row is pandas' header of an index and unnamed columns, such as {@code ,0,1}. */
@@ -48,15 +69,16 @@ final class HeaderRows {
         return row.fields().stream().allMatch(field -> field.matches("\\d*[NS]"));
     }
 
-    /** A row of units has no number, and a known unit in a typed column; or only a hyphen for each unit. */
+    /** A row of units has no number, and a known unit in a typed column, or only bracketed words and hyphens. */
     static boolean isUnitRow(CsvRow row, CsvSample sample) {
         if (row.fields().size() > 1 && row.fields().stream().allMatch(field -> field.matches("-?"))) {
             return true;
         }
+        boolean isBracketed = row.fields().stream().allMatch(POSSIBLE_UNIT.asMatchPredicate().or(RULE.asMatchPredicate()));
         return row.fields().stream().noneMatch(TextValues::isNumber)
                 && IntStream.range(0, row.fields().size())
                         .anyMatch(column -> sample.isTyped(column)
-                                && UNIT.matcher(row.getField(column)).matches());
+                                && (isBracketed ? POSSIBLE_UNIT : UNIT).matcher(row.getField(column)).matches());
     }
 
     static List<String> parseUnits(CsvRow row) {

@@ -15,10 +15,10 @@ public record FileSplit(
         boolean decimalComma,
         DateOrder dateOrder,
         long rowGroupRowCount) {
-    /** A dictionary and two decoded pages of the usual size, which is at most 1 MB. */
-    private static final long COLUMN_BUFFER_BYTES = 4 << 20;
+    /** A dictionary, two decoded pages of the usual size, which is at most 1 MB, and two ranges of the file. */
+    private static final long COLUMN_BUFFER_BYTES = 5 << 20;
 
-    private static final int DECODED_VALUE_BYTES = 16;
+    private static final int DECODED_VALUE_BYTES = 24;
 
     public static FileSplit createWholeFile(long rowCount) {
         return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);

@@ -26,16 +26,25 @@ import org.skyshard.common.io.IoClass;
  *
  * @param name how error messages refer to the file
  * @param contents bytes that replace the file at {@code path}, or null
+ * @param fileName the name that the user gave the file, whose extension decides between ambiguous text formats
  */
-public record TableFile(Path path, String name, @Nullable ByteString contents) {
+public record TableFile(Path path, String name, @Nullable ByteString contents, String fileName) {
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null);
+        this(path, name, null, name);
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
-        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents));
+        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name); }
+
+    public TableFile withFileName(@Nullable String originalName) {
+        return new TableFile(path, name, contents, Objects.requireNonNullElse(originalName, fileName));
+    }
+
+    /** {@code pattern} is a regular expression without the dot. The file may also be gzipped. */
+    public boolean hasExtension(String pattern) {
+        return fileName.matches("(?i).*\\.(" + pattern + ")(\\.gz)?");
     }
 
     public long getByteCount() throws IOException {

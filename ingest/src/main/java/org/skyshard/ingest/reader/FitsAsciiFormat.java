@@ -1,0 +1,94 @@
+package org.skyshard.ingest.reader;
+
+import org.skyshard.common.DataType;
+import uk.ac.starlink.table.TableFormatException;
+import com.google.common.io.ByteStreams;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.input.TableFile;
+import uk.ac.starlink.fits.FitsHeader;
+import uk.ac.starlink.fits.FitsTableBuilder;
+import uk.ac.starlink.table.StarTable;
+import uk.ac.starlink.table.TableSink;
+
+/** A FITS ASCII table extension. STIL turns a number that it cannot parse into NULL, so such a cell gets its text back. */
+final class FitsAsciiFormat extends StilFormat {
+    private record Field(int offset, int width, String nullText, double scale, double zero) {
+        @Nullable
+        Object parseCell(byte[] row) {
+            String text = new String(row, offset, width, StandardCharsets.US_ASCII).strip();
+            if (text.isEmpty() || text.equals(nullText)) {
+                return null;
+            }
+            return TextValues.isNumber(text) && (scale != 1 || zero != 0)
+                    ? (Object) (zero + scale * TextValues.parseNumber(text, DataType.DOUBLE))
+                    : text;
+        }
+    }
+
+    private static final Pattern FORM = Pattern.compile(" *[AIFED](\\d+)(\\.\\d+)? *");
+
+    private final FitsTable table;
+
+    FitsAsciiFormat(FitsTable table) {
+        this.table = table;
+    }
+
+    @Override
+    void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
+        List<Field> fields = describeFields(file);
+        byte[] text = new byte[table.rowBytes()];
+        try (InputStream rows = file.openRange(table.dataOffset(), Long.MAX_VALUE)) {
+            TableSink correctingSink = new TableSink() {
+                @Override
+                public void acceptMetadata(StarTable metadata) throws TableFormatException {
+                    sink.acceptMetadata(metadata);
+                }
+
+                @Override
+                public void acceptRow(@Nullable Object[] row) throws IOException {
+                    ByteStreams.readFully(rows, text);
+                    for (int column = 0; column < row.length; column++) {
+                        if (row[column] == null) {
+                            row[column] = fields.get(column).parseCell(text);
+                        }
+                    }
+                    sink.acceptRow(row);
+                }
+
+                @Override
+                public void endRows() throws IOException {
+                    sink.endRows();
+                }
+            };
+            new FitsTableBuilder().streamStarTable(stream, correctingSink, Integer.toString(table.extensionIndex()));
+        }
+    }
+
+    private List<Field> describeFields(TableFile file) throws IOException {
+        FitsHeader header = table.header();
+        List<Field> fields = new ArrayList<>();
+        for (int number = 1; number <= header.getRequiredIntValue("TFIELDS"); number++) {
+            String formText = header.getRequiredStringValue("TFORM" + number);
+            Matcher form = FORM.matcher(formText);
+            if (!form.matches()) {
+                throw file.createError("invalid TFORM" + number + " '" + formText + "'");
+            }
+            fields.add(new Field(
+                    header.getRequiredIntValue("TBCOL" + number) - 1,
+                    Integer.parseInt(form.group(1)),
+                    Objects.toString(header.getStringValue("TNULL" + number), "").strip(),
+                    Objects.requireNonNullElse(header.getDoubleValue("TSCAL" + number), 1.0),
+                    Objects.requireNonNullElse(header.getDoubleValue("TZERO" + number), 0.0)));
+        }
+        return fields;
+    }
+}
