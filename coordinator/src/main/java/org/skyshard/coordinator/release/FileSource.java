@@ -72,7 +72,8 @@ final class FileSource implements LoadSource {
         hasher.putString(manifest + "[", StandardCharsets.UTF_8);
         for (int file = 0; file < files.size(); file++) {
             // A coordinator with its own copy of the files may resume the load.
-            InputSplit identity = files.get(file).toBuilder().clearChangedNanos().build();
+            InputSplit identity =
+                    files.get(file).toBuilder().clearChangedNanos().build();
             hasher.putString(identity + (file + 1 < files.size() ? ", " : "]"), StandardCharsets.UTF_8);
         }
     }

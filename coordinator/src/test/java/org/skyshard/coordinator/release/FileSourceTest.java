@@ -47,7 +47,8 @@ class FileSourceTest {
                                 .setPath(file.path().toString())
                                 .setName(file.name())
                                 .setFileSize(2)
-                                .setModifiedMillis(3).setChangedNanos(4)
+                                .setModifiedMillis(3)
+                                .setChangedNanos(4)
                                 .build())
                 .hashInputs(hasher);
         String expected = """

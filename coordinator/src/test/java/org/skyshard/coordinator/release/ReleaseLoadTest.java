@@ -211,8 +211,7 @@ class ReleaseLoadTest {
         cluster.setUnitListener((_, phase) -> {
             if (phase == Phase.WRITE_REPLICATED && started.compareAndSet(false, true)) {
                 try {
-                    for (Path file : cluster.listFiles().stream()
-                            .filter(path -> path.getParent().endsWith("route_rows"))
+                    for (Path file : cluster.listUnitFiles("damaged", Phase.ROUTE_ROWS).stream()
                             .limit(2)
                             .toList()) {
                         byte[] bytes = Files.readAllBytes(file);

@@ -29,7 +29,7 @@ public final class ManifestFormatter {
                         .toList());
         DumperOptions options = new DumperOptions();
         options.setWidth(LINE_WIDTH);
-options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);
+        options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);
         return new Yaml(options).dump(root);
     }
 

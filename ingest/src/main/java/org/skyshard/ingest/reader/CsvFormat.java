@@ -65,7 +65,7 @@ final class CsvFormat implements TableFormat {
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
             DateOrder dateOrder = TypeInference.findDateOrder(inferences);
             boolean quotesMarkText = TypeInference.hasUnquotedValue(inferences);
-List<ColumnSchema> columns = new ArrayList<>();
+            List<ColumnSchema> columns = new ArrayList<>();
             Set<Integer> untypedColumns = new TreeSet<>();
             Map<Integer, String> typeErrors = new TreeMap<>();
             for (int column = 0; column < names.size(); column++) {

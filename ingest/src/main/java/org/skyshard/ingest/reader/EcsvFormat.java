@@ -1,10 +1,10 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.common.DataType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -23,7 +23,7 @@ import org.skyshard.ingest.reader.input.TableFile;
  * malformed values into NULL. An array cell stays as its JSON text.
  */
 final class EcsvFormat implements TableFormat {
-private static final int SAMPLE_ROW_COUNT = 100;
+    private static final int SAMPLE_ROW_COUNT = 100;
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
@@ -44,7 +44,7 @@ private static final int SAMPLE_ROW_COUNT = 100;
             throws IOException {
         EcsvHeader header = EcsvHeader.readHeader(file);
         List<ColumnSchema> storedColumns = header.masks().addMasks(columns);
-boolean hasNullWords = hasNullWords(file, header);
+        boolean hasNullWords = hasNullWords(file, header);
         try (CsvRows rows = new CsvRows(file, header.csvHeader(), split)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), storedColumns);
             RowCollector collector = new RowCollector(
@@ -53,7 +53,7 @@ boolean hasNullWords = hasNullWords(file, header);
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);
                     boolean isNull = field.isEmpty() || hasNullWords && isNullWord(row, indexes[column]);
-collector.append(column, isNull ? null : field);
+                    collector.append(column, isNull ? null : field);
                 }
             }
             collector.flush();

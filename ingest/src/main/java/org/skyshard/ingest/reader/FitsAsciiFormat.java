@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.common.DataType;
-import uk.ac.starlink.table.TableFormatException;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,11 +10,13 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.FitsTableBuilder;
 import uk.ac.starlink.table.StarTable;
+import uk.ac.starlink.table.TableFormatException;
 import uk.ac.starlink.table.TableSink;
 
 /** A FITS ASCII table extension. STIL turns a number that it cannot parse into NULL, so such a cell gets its text back. */
@@ -85,7 +85,8 @@ final class FitsAsciiFormat extends StilFormat {
             fields.add(new Field(
                     header.getRequiredIntValue("TBCOL" + number) - 1,
                     Integer.parseInt(form.group(1)),
-                    Objects.toString(header.getStringValue("TNULL" + number), "").strip(),
+                    Objects.toString(header.getStringValue("TNULL" + number), "")
+                            .strip(),
                     Objects.requireNonNullElse(header.getDoubleValue("TSCAL" + number), 1.0),
                     Objects.requireNonNullElse(header.getDoubleValue("TZERO" + number), 0.0)));
         }

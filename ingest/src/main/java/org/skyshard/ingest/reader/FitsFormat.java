@@ -2,7 +2,6 @@ package org.skyshard.ingest.reader;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +17,10 @@ import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
-import uk.ac.starlink.fits.FitsTableBuilder;
-import uk.ac.starlink.table.TableSink;
 
 /** The first table extension of a FITS file. A split of a binary table is a run of rows. */
 final class FitsFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
-    
 
     private final FitsTable table;
 
@@ -69,14 +65,13 @@ final class FitsFormat implements TableFormat {
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
         try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), Long.MAX_VALUE));
                 FitsHeap heap = table.openHeap(file)) {
-            
+
             for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
                 rows.readFully(row.array());
                 for (int column = 0; column < indexes.length; column++) {
                     collector.append(column, fields.get(indexes[column]).readCell(row, heap));
                 }
                 collector.finishRow();
-                
             }
             file.verifyChecksum(rows);
         }

@@ -21,7 +21,6 @@ final class FitsHeap implements AutoCloseable {
     private final long sizeBytes;
     private final Map<String, CountingInputStream> streams = new HashMap<>();
     private int rewindCount;
-    
 
     FitsHeap(TableFile file, long startByte, long sizeBytes) {
         this.file = file;
@@ -54,11 +53,9 @@ final class FitsHeap implements AutoCloseable {
         stream.skipNBytes(startByte + offset - stream.getCount());
         byte[] bytes = new byte[(int) byteCount];
         ByteStreams.readFully(stream, bytes);
-        
+
         return ByteBuffer.wrap(bytes);
     }
-
-    
 
     @Override
     public void close() throws IOException {

@@ -1,12 +1,12 @@
 package org.skyshard.ingest.reader;
 
-import java.util.stream.IntStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.fits.FitsHeader;
@@ -25,7 +25,7 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
     /** The limit on a row, and on a variable-length array. */
     static final int MAXIMUM_ROW_BYTES = 16 << 20;
 
-private static final int MAXIMUM_COLUMN_COUNT = 999;
+    private static final int MAXIMUM_COLUMN_COUNT = 999;
 
     /** Skips images, and the binary tables that hold a tile-compressed image or Source Extractor's copy of an image header. */
     static FitsTable findFirstTable(TableFile file) throws IOException {
@@ -35,7 +35,8 @@ private static final int MAXIMUM_COLUMN_COUNT = 999;
                 FitsHeader header = FitsUtil.readHeader(stream);
                 offset += header.getHeaderByteCount();
                 if (String.valueOf(header.getStringValue("XTENSION")).matches("(BIN)?TABLE")
-                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE")) && !"LDAC_IMHEAD".equals(header.getStringValue("EXTNAME"))) {
+                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE"))
+                        && !"LDAC_IMHEAD".equals(header.getStringValue("EXTNAME"))) {
                     return createTable(file, header, index, offset);
                 }
                 stream.skipNBytes(header.getDataByteCount());

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader;
 
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +81,8 @@ final class IpacFormat implements TableFormat {
             IpacRows rows = new IpacRows(file, text);
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);
-            for (List<String> fields; (fields = rows.readRow()) != null; ) { collector.addTextRow(fields, indexes);
+            for (List<String> fields; (fields = rows.readRow()) != null; ) {
+                collector.addTextRow(fields, indexes);
             }
             collector.flush();
         }

@@ -23,7 +23,8 @@ final class MrtRows {
                 return true;
             }
             if (schema.type() != DataType.VARCHAR && TextValues.isNumber(nullText) && TextValues.isNumber(text)) {
-                return TextValues.parseNumber(text, DataType.DOUBLE) == TextValues.parseNumber(nullText, DataType.DOUBLE);
+                return TextValues.parseNumber(text, DataType.DOUBLE)
+                        == TextValues.parseNumber(nullText, DataType.DOUBLE);
             }
             // A single hyphen in a column of one character is a sign.
             return (nullText.isEmpty() ? end - start > 1 : nullText.endsWith("-"))
@@ -31,7 +32,8 @@ final class MrtRows {
         }
     }
 
-    private static final Predicate<String> IS_RULE = Pattern.compile("-{11,}\\s*").asMatchPredicate();
+    private static final Predicate<String> IS_RULE =
+            Pattern.compile("-{11,}\\s*").asMatchPredicate();
     private static final Pattern FIELD =
             Pattern.compile(" *(?:(\\d{1,6})-)? *(\\d{1,6}) +([AIFE])[\\d.]+ +(\\S+) +(\\S+) *(.*)");
     private static final Pattern NULL_VALUE = Pattern.compile("^\\*?(?:[\\[\\]]\\S*[\\[\\]])?\\?=(\\S+) *");
@@ -58,8 +60,10 @@ final class MrtRows {
         String next = readHeaderLine();
         while (!IS_RULE.test(next)) {
             StringBuilder description = new StringBuilder(next.stripTrailing());
-            while ((next = readHeaderLine()).startsWith("       ") && !FIELD.matcher(next).matches()) {
+            next = readHeaderLine();
+            while (next.startsWith("       ") && !FIELD.matcher(next).matches()) {
                 description.append(' ').append(next.strip());
+                next = readHeaderLine();
             }
             fields.add(parseField(description.toString()));
             fieldOffsets.set(fields.getLast().start(), fields.getLast().end());
@@ -81,7 +85,7 @@ final class MrtRows {
     @Nullable
     List<String> readRow() throws IOException {
         // A blank line of the full width is a row of NULLs.
-while (line != null && line.isBlank() && line.length() != fieldOffsets.length()) {
+        while (line != null && line.isBlank() && line.length() != fieldOffsets.length()) {
             line = text.readLine();
         }
         if (line == null) {
@@ -124,7 +128,15 @@ while (line != null && line.isBlank() && line.length() != fieldOffsets.length())
         String nullText = nullValue.find() ? nullValue.group(1).replace("\"", "") : "";
         String unit = field.group(4).matches("-+") ? "" : field.group(4);
         return new Field(
-                new ColumnSchema(field.group(5), type, unit, "", nullValue.replaceFirst("").strip()), start, end, nullText);
+                new ColumnSchema(
+                        field.group(5),
+                        type,
+                        unit,
+                        "",
+                        nullValue.replaceFirst("").strip()),
+                start,
+                end,
+                nullText);
     }
 
     private void skipThrough(Predicate<String> isLastLine) throws IOException {

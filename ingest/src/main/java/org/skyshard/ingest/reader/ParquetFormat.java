@@ -1,29 +1,29 @@
 package org.skyshard.ingest.reader;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.schema.FileSchema;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -118,7 +118,11 @@ public final class ParquetFormat implements TableFormat {
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
                     .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
-                    .batchSize(computeBatchRowCount(rowGroups, isProjected ? indexes : IntStream.range(0, fileColumns.size()).toArray()))
+                    .batchSize(computeBatchRowCount(
+                            rowGroups,
+                            isProjected
+                                    ? indexes
+                                    : IntStream.range(0, fileColumns.size()).toArray()))
                     .build()) {
                 for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
                     List<ColumnVector> vectors = new ArrayList<>();
@@ -139,7 +143,9 @@ public final class ParquetFormat implements TableFormat {
     /** A projection takes a dot in a name for a struct, and a name without one for the first leaf that has it at any depth. */
     private static boolean canProject(FileSchema schema, String[] paths) {
         Map<String, String> pathsByLeafName = new HashMap<>();
-        schema.getColumns().forEach(leaf -> pathsByLeafName.putIfAbsent(leaf.name(), leaf.fieldPath().toString()));
+        schema.getColumns()
+                .forEach(leaf -> pathsByLeafName.putIfAbsent(
+                        leaf.name(), leaf.fieldPath().toString()));
         return Arrays.stream(paths).allMatch(path -> !path.contains(".") && path.equals(pathsByLeafName.get(path)));
     }
 
@@ -154,11 +160,13 @@ public final class ParquetFormat implements TableFormat {
         long rowValueCount = rowGroups.stream()
                 .filter(rowGroup -> rowGroup.numRows() > 0)
                 .mapToLong(rowGroup -> Arrays.stream(indexes)
-                                .mapToLong(index -> rowGroup.columns().get(index).metaData().numValues())
+                                .mapToLong(index ->
+                                        rowGroup.columns().get(index).metaData().numValues())
                                 .sum()
                         / rowGroup.numRows())
                 .reduce(1, Math::max);
-        int minimumRowCount = Math.clamp((long) MINIMUM_BATCH_ROW_COUNT * indexes.length / rowValueCount, 1, MINIMUM_BATCH_ROW_COUNT);
+        int minimumRowCount =
+                Math.clamp((long) MINIMUM_BATCH_ROW_COUNT * indexes.length / rowValueCount, 1, MINIMUM_BATCH_ROW_COUNT);
         return Math.clamp(BATCH_VALUE_COUNT / rowValueCount, minimumRowCount, MAXIMUM_BATCH_ROW_COUNT);
     }
 

@@ -1,16 +1,16 @@
 package org.skyshard.ingest.unit;
 
-import java.nio.file.attribute.FileTime;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
@@ -47,7 +47,8 @@ public final class InputSplits {
                     .setName(file.name())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
- .setChangedNanos(((FileTime) Files.getAttribute(file.path(), "unix:ctime")).to(TimeUnit.NANOSECONDS))
+                    .setChangedNanos(
+                            ((FileTime) Files.getAttribute(file.path(), "unix:ctime")).to(TimeUnit.NANOSECONDS))
                     .build();
         } catch (IOException e) {
             throw file.createError(
@@ -98,12 +99,15 @@ public final class InputSplits {
         if (idIndex >= 0) {
             storedColumns.remove(idIndex);
         }
-        readUnchanged(split, () -> { HivePartitions.readSplit(
-                getFile(split),
-                toFileSplit(split),
-                storedColumns,
-                split.getPartitionColumnsList(),
-                idIndex < 0 ? consumer : GeneratedIds.insertIds(split, idIndex, consumer)); return split; });
+        readUnchanged(split, () -> {
+            HivePartitions.readSplit(
+                    getFile(split),
+                    toFileSplit(split),
+                    storedColumns,
+                    split.getPartitionColumnsList(),
+                    idIndex < 0 ? consumer : GeneratedIds.insertIds(split, idIndex, consumer));
+            return split;
+        });
     }
 
     /** Returns a message that holds only the columns. */

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.manifest;
 
-import org.skyshard.common.schema.ReleaseSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.column.ColumnTypes;
@@ -170,7 +170,8 @@ class ManifestTest {
     @Test
     void exportsAControlCharacterAsText() throws IOException {
         List<TableSchema> tables = resolveSchemas(VALID.replace("nJy}", "nJy, description: \"a\\ab\"}"));
-        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 0, tables))).contains("\"a\\ab\"");
+        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 0, tables)))
+                .contains("\"a\\ab\"");
     }
 
     private static String formatIpacStar(String column, String unit) {

@@ -1,9 +1,9 @@
 package org.skyshard.ingest.reader;
 
-import com.google.common.primitives.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -129,7 +129,8 @@ class FitsFormatTest {
 
     @Test
     void rejectsAColumnOrientedTable() {
-        String cards = "XTENSION='BINTABLE' NAXIS1=6 NAXIS2=1 TFIELDS=2 TFORM1='2B' TDIM1='(2)' TFORM2='4A' TDIM2='(2,2)'";
+        String cards =
+                "XTENSION='BINTABLE' NAXIS1=6 NAXIS2=1 TFIELDS=2 TFORM1='2B' TDIM1='(2)' TFORM2='4A' TDIM2='(2,2)'";
         assertThatThrownBy(() -> readTable(createFile(formatExtension(cards, "12abcd"))))
                 .hasMessageContaining("column-oriented");
     }

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import java.util.ArrayList;
-import org.skyshard.common.vector.Batches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
@@ -16,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -254,7 +254,7 @@ class TableFilesTest {
         assertThat(table.columns().getFirst().description()).isEqualTo("A magnitude, whose description continues");
         assertThat(getRows(table)).containsExactly(Arrays.asList(null, 0.5, "η Car"), Arrays.asList(-9.5, null, null));
         assertThat(getRows(readTable(text + "  \n\n"))).hasSize(2);
-assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file is truncated");
+        assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file is truncated");
         assertThatThrownBy(() -> readTable(text.replace("-9.50 ", "-9.505"))).hasMessageContaining("at position 6");
     }
 
@@ -279,14 +279,15 @@ assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file
         TableFile file = new TableFile(
                 writeParquet("SELECT unnest([" + value + " - 1, " + value + "]) id", "COMPRESSION snappy"), "t");
         FileSplit split = TableFiles.inspect(file).splits().getFirst();
-        assertThatThrownBy(() -> TableFiles.read(file, split, List.of(new ColumnSchema("id", DataType.BIGINT)), _ -> {}))
+        assertThatThrownBy(
+                        () -> TableFiles.read(file, split, List.of(new ColumnSchema("id", DataType.BIGINT)), _ -> {}))
                 .hasMessageContainingAll("row 2", "too large to identify one BIGINT");
     }
 
     @Test
     void readsAParquetColumnThatANestedFieldPrecedesOrSpacesSurround() throws SQLException {
-        TableFile file = new TableFile(
-                writeParquet("SELECT [{'ra': 1}] lc, 2 ra, 3 \" mag\"", "COMPRESSION snappy"), "t");
+        TableFile file =
+                new TableFile(writeParquet("SELECT [{'ra': 1}] lc, 2 ra, 3 \" mag\"", "COMPRESSION snappy"), "t");
         List<List<Object>> rows = new ArrayList<>();
         for (String name : List.of("ra", "mag")) {
             TableFiles.read(
@@ -307,7 +308,8 @@ assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file
 
     @Test
     void boundsTheBatchesOfLongTextValues() throws IOException {
-        assertThat(readTable("id,x\n" + ("1," + "x".repeat(30_000) + "\n").repeat(500)).batches())
+        assertThat(readTable("id,x\n" + ("1," + "x".repeat(30_000) + "\n").repeat(500))
+                        .batches())
                 .allSatisfy(batch -> assertThat(Batches.getByteSize(batch)).isLessThan(8 << 20));
     }
 

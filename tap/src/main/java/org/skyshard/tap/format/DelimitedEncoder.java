@@ -1,12 +1,12 @@
 package org.skyshard.tap.format;
 
-import org.skyshard.ingest.reader.column.TextValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.column.TextValues;
 
 /**
  * Writes CSV or TSV with a header line and the quoting of RFC 4180. NULL is an empty field, and '' is {@code ""}.

@@ -129,7 +129,8 @@ public final class UploadReader implements AutoCloseable {
             TableFile file = part instanceof MultiPart.PathPart stored
                     ? new TableFile(stored.getPath(), "upload " + name)
                     : TableFile.wrapBytes(content.readAllBytes(), "upload " + name);
-            return pool.submit(() -> TableFiles.readTable(file.withFileName(part.getFileName()), remainingBytes)).get();
+            return pool.submit(() -> TableFiles.readTable(file.withFileName(part.getFileName()), remainingBytes))
+                    .get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
         }

@@ -35,7 +35,7 @@ public final class MalformedValueDetector {
     private long firstRow;
     private @Nullable String firstValue;
     private boolean isText;
-private boolean hasQuotedText;
+    private boolean hasQuotedText;
 
     /** Returns whether the column is known to hold text, so that further values need not be added. */
     boolean isText() {
@@ -61,7 +61,7 @@ private boolean hasQuotedText;
                 textCount++;
             }
             hasQuotedText |= isQuoted;
-isText = textCount > Math.max(CONCLUSIVE_TEXT_COUNT, integerCount + otherTypedCount);
+            isText = textCount > Math.max(CONCLUSIVE_TEXT_COUNT, integerCount + otherTypedCount);
         }
     }
 

@@ -20,7 +20,7 @@ public final class RowCollector {
     private final ValueConverter[] converters;
     private final Consumer<Batch> consumer;
     private long row;
-private long characterCount;
+    private long characterCount;
 
     public RowCollector(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
         this.row = split.firstRow();
@@ -54,7 +54,7 @@ private long characterCount;
     }
 
     public void flush() {
-characterCount = 0;
+        characterCount = 0;
         if (builder.getRowCount() > 0) {
             consumer.accept(builder.build());
         }

@@ -1,13 +1,12 @@
 package org.skyshard.ingest.reader.column;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -23,6 +22,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 
@@ -30,7 +30,8 @@ import org.skyshard.common.DataType;
 public final class TextValues {
     private static final Set<String> NULL_SPELLINGS =
             Set.of("NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>");
-    private static final String NULL_INITIALS = NULL_SPELLINGS.stream().map(text -> text.substring(0, 1)).distinct().collect(Collectors.joining());
+    private static final String NULL_INITIALS =
+            NULL_SPELLINGS.stream().map(text -> text.substring(0, 1)).distinct().collect(Collectors.joining());
     private static final Set<String> NON_TEXT_NULL_SPELLINGS =
             Set.of("null", "none", "nan", "-nan", "+nan", "na", "n/a", "nat", "-", "--", "---");
     private static final Set<String> INFINITY_SPELLINGS =
@@ -156,8 +157,10 @@ public final class TextValues {
         }
         BigDecimal exact = new BigDecimal(normalizeExponent(number)).stripTrailingZeros();
         // The trailing zeros of a 64-bit integer are digits, unless it is as round as a measurement.
-        boolean isIdentifier = exact.precision() > SAFE_DOUBLE_DIGITS && exact.scale() < 0 && Math.abs(rounded) <= 0x1p64;
-        MathContext precision = isIdentifier ? MathContext.UNLIMITED : new MathContext(exact.precision(), RoundingMode.HALF_EVEN);
+        boolean isIdentifier =
+                exact.precision() > SAFE_DOUBLE_DIGITS && exact.scale() < 0 && Math.abs(rounded) <= 0x1p64;
+        MathContext precision =
+                isIdentifier ? MathContext.UNLIMITED : new MathContext(exact.precision(), RoundingMode.HALF_EVEN);
         return new BigDecimal(rounded, precision).compareTo(exact) != 0;
     }
 

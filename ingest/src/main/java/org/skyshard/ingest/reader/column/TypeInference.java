@@ -21,7 +21,7 @@ public final class TypeInference {
 
     private final MalformedValueDetector detector = new MalformedValueDetector();
     private final MixedNotationDetector notations = new MixedNotationDetector();
-private final DateOrderInference dates = new DateOrderInference();
+    private final DateOrderInference dates = new DateOrderInference();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
     private @Nullable MalformedValue groupedNumber;
@@ -35,12 +35,12 @@ private final DateOrderInference dates = new DateOrderInference();
     private boolean exceedsDouble;
     private boolean hasQuotedIdentifier;
     private boolean hasQuotedDate;
-private boolean hasUnquotedValue;
-private boolean hasNegativeZero;
+    private boolean hasUnquotedValue;
+    private boolean hasNegativeZero;
 
     public void add(long row, String field, boolean isQuoted) {
         hasUnquotedValue |= !isQuoted && !field.isEmpty();
-if (hasText && detector.isText()) {
+        if (hasText && detector.isText()) {
             return;
         }
         if (TextValues.isNullValue(field)) {
@@ -59,7 +59,7 @@ if (hasText && detector.isText()) {
         }
         hasDecimalPoint |= type == DataType.DOUBLE && field.indexOf('.') >= 0;
         isWhole &= type != DataType.DECIMAL;
-hasNegativeZero |= field.equals("-0");
+        hasNegativeZero |= field.equals("-0");
         pointType = widen(pointType, type);
         if (type == DataType.VARCHAR) {
             boolean isGrouped = GROUPED_NUMBER.matcher(field).matches();
@@ -150,7 +150,8 @@ hasNegativeZero |= field.equals("-0");
     }
 
     /** Returns the value that makes a column of measurements or dates VARCHAR, or null. */
-    public @Nullable MalformedValue findMalformedValue(boolean decimalComma, DateOrder dateOrder, boolean quotesMarkText) {
+    public @Nullable MalformedValue findMalformedValue(
+            boolean decimalComma, DateOrder dateOrder, boolean quotesMarkText) {
         DataType type = getValueType(decimalComma);
         if (type == DataType.DOUBLE && !hasQuotedIdentifier) {
             return paddedInteger != null ? paddedInteger : longNumber;

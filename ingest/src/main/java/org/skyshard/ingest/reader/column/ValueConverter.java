@@ -37,10 +37,7 @@ public final class ValueConverter {
         } else if (column.type() == DataType.VARCHAR) {
             builder.appendObject(value.toString());
         } else if (!tryAppend(value)) {
-            throw file.createError(
-                    row,
-                    column.name(),
-                    quoteValue(value.toString()) + describeProblem(value));
+            throw file.createError(row, column.name(), quoteValue(value.toString()) + describeProblem(value));
         }
     }
 
@@ -93,7 +90,8 @@ public final class ValueConverter {
                 TextValues.inferType(text) == DataType.BIGINT
                         ? tryAppendInteger(Long.parseLong(text))
                         : text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
-                                && TextValues.isNumber(text) && !isRoundedInteger(text)
+                                && TextValues.isNumber(text)
+                                && !isRoundedInteger(text)
                                 && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
         };
     }
@@ -125,7 +123,8 @@ public final class ValueConverter {
                 switch (number) {
                     case BigInteger integer -> tryAppendExact(new BigDecimal(integer));
                     case BigDecimal decimal -> tryAppendExact(decimal);
-                    case Double _, Float _ -> Double.isFinite(value) && !isRoundedInteger(number) && tryAppendExact(new BigDecimal(value));
+                    case Double _, Float _ ->
+                        Double.isFinite(value) && !isRoundedInteger(number) && tryAppendExact(new BigDecimal(value));
                     default -> tryAppendInteger(number.longValue());
                 };
         };

@@ -21,7 +21,9 @@ public final class CsvHeaderDetector {
      */
     private record Candidate(
             CsvHeader header,
-            long matchingRowCount, double typedFraction, @Nullable String problem) {
+            long matchingRowCount,
+            double typedFraction,
+            @Nullable String problem) {
         int getFieldCount() {
             return header.names().fields().size();
         }
@@ -35,7 +37,7 @@ public final class CsvHeaderDetector {
             .thenComparingLong(Candidate::matchingRowCount)
             .thenComparing(candidate -> !candidate.header().delimiter().isSpace())
             .thenComparingDouble(candidate -> candidate.header().delimiter().isSpace() ? 0 : candidate.typedFraction())
-.thenComparingInt(Candidate::getFieldCount);
+            .thenComparingInt(Candidate::getFieldCount);
 
     private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|]");
     private final Delimiter delimiter;
@@ -169,10 +171,12 @@ public final class CsvHeaderDetector {
     }
 
     private @Nullable String findDesignationProblem(CsvRow names) {
-        long designationCount = rows.stream().filter(HeaderRows::isSplitDesignation).count();
+        long designationCount =
+                rows.stream().filter(HeaderRows::isSplitDesignation).count();
         boolean isAmbiguous = delimiter.isSpace()
                 && names.quoted().isEmpty()
-                && 2 * designationCount >= rows.size() && designationCount > 0
+                && 2 * designationCount >= rows.size()
+                && designationCount > 0
                 && !names.getField(0).matches("(?i)cat.*|prefix|survey|type|class|sex|band|filter");
         return isAmbiguous
                 ? "the file may have one column of designations such as NGC 224, or two columns; name it .csv if it has"
@@ -210,7 +214,8 @@ public final class CsvHeaderDetector {
         }
         int widthGain = Math.abs(sample.getFieldCount() - countNames(previous))
                 - Math.abs(sample.getFieldCount() - countNames(row));
-        return (widthGain > 0 || widthGain == 0 && sample.hasUnambiguousLabel(row)) && sample.countCommonLabels(row) > sample.countCommonLabels(previous)
+        return (widthGain > 0 || widthGain == 0 && sample.hasUnambiguousLabel(row))
+                        && sample.countCommonLabels(row) > sample.countCommonLabels(previous)
                 || widthGain > 0
                         && (sample.countLabels(row) > 1 || previous.fields().size() != sample.getFieldCount());
     }
@@ -244,8 +249,7 @@ public final class CsvHeaderDetector {
     private boolean isSpaceDelimited(Candidate candidate) {
         CsvRow names = candidate.header().names();
         String line = String.join(" ", names.fields());
-        if (names.quoted().isEmpty() && OTHER_DELIMITER.matcher(line).find()
-                || HeaderRows.isTwoWordName(line)) {
+        if (names.quoted().isEmpty() && OTHER_DELIMITER.matcher(line).find() || HeaderRows.isTwoWordName(line)) {
             return false;
         }
         boolean hasMeasurements = sample.getTypedColumnCount() > 1

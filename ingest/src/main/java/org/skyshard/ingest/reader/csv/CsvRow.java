@@ -1,17 +1,17 @@
 package org.skyshard.ingest.reader.csv;
 
-import java.util.function.Function;
-import java.util.function.Predicate;
-import de.siegmar.fastcsv.reader.CsvParseException;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CommentStrategy;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.Reader;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
@@ -22,10 +22,11 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
 
     /** Returns the first rows that match. It accepts stray quotes, which reading with the wrong delimiter produces. */
     static List<CsvRow> parseRows(String text, Delimiter delimiter, Predicate<CsvRow> filter, int maximumRowCount) {
-        Function<Boolean, List<CsvRow>> parse = isLenient -> createReader(new StringReader(text), delimiter, isLenient).stream()
-                .filter(filter)
-                .limit(maximumRowCount)
-                .toList();
+        Function<Boolean, List<CsvRow>> parse =
+                isLenient -> createReader(new StringReader(text), delimiter, isLenient).stream()
+                        .filter(filter)
+                        .limit(maximumRowCount)
+                        .toList();
         try {
             return parse.apply(false);
         } catch (CsvParseException e) {
@@ -42,7 +43,7 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
                 .trimWhitespacesAroundQuotes(!isLenient)
-.build(new Handler(delimiter), delimiter == Delimiter.WHITESPACE ? new TopcatQuoteReader(text) : text);
+                .build(new Handler(delimiter), delimiter == Delimiter.WHITESPACE ? new TopcatQuoteReader(text) : text);
     }
 
     static CsvRow parseLine(long lineNumber, String line, Delimiter delimiter) {

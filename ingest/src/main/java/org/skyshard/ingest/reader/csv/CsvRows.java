@@ -47,8 +47,7 @@ public final class CsvRows implements AutoCloseable {
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
             text.readLine();
         }
-        reader = CsvRow.createReader(
-                new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter());
+        reader = CsvRow.createReader(new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter());
         rows = reader.iterator();
     }
 
@@ -106,7 +105,9 @@ public final class CsvRows implements AutoCloseable {
     /** {@code row} starts with {@code #}, and {@code isComplete} if it has a field for each column. */
     private boolean isComment(CsvRow row, boolean isComplete) {
         String first = row.fields().getFirst();
-        if (isComplete && (header.skippedRows() == SkippedRows.NONE || SPREADSHEET_ERROR.matcher(first).matches())) {
+        if (isComplete
+                && (header.skippedRows() == SkippedRows.NONE
+                        || SPREADSHEET_ERROR.matcher(first).matches())) {
             return false;
         }
         if (!isComplete || header.skippedRows() == SkippedRows.COMMENTED || first.startsWith("# ")) {
@@ -123,7 +124,8 @@ public final class CsvRows implements AutoCloseable {
         return false;
     }
 
-    @Override public void close() throws IOException {
+    @Override
+    public void close() throws IOException {
         try (text) {
             reader.close();
         }

@@ -2,7 +2,6 @@ package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +29,8 @@ final class CsvSample {
     private final BitSet typedColumns = new BitSet();
 
     CsvSample(String text, Delimiter delimiter) {
-        rows = CsvRow.parseRows(text, delimiter, row -> row.getPopulatedCount() > 0 && !row.startsWithHash(), MAXIMUM_ROW_COUNT);
+        rows = CsvRow.parseRows(
+                text, delimiter, row -> row.getPopulatedCount() > 0 && !row.startsWithHash(), MAXIMUM_ROW_COUNT);
         Multiset<Integer> fieldCounts = HashMultiset.create();
         rows.forEach(row -> fieldCounts.add(row.fields().size()));
         fieldCount = rows.reversed().stream()
@@ -101,7 +101,8 @@ final class CsvSample {
     boolean hasUnambiguousLabel(CsvRow row) {
         return typedColumns.stream()
                 .mapToObj(row::getField)
-                .anyMatch(field -> HeaderRows.isCommonName(field) && (!field.contains(" ") || HeaderRows.isTwoWordName(field)));
+                .anyMatch(field ->
+                        HeaderRows.isCommonName(field) && (!field.contains(" ") || HeaderRows.isTwoWordName(field)));
     }
 
     private long countFields(CsvRow row, FieldKind kind) {

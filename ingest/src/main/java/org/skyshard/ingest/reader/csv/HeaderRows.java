@@ -74,11 +74,14 @@ final class HeaderRows {
         if (row.fields().size() > 1 && row.fields().stream().allMatch(field -> field.matches("-?"))) {
             return true;
         }
-        boolean isBracketed = row.fields().stream().allMatch(POSSIBLE_UNIT.asMatchPredicate().or(RULE.asMatchPredicate()));
+        boolean isBracketed =
+                row.fields().stream().allMatch(POSSIBLE_UNIT.asMatchPredicate().or(RULE.asMatchPredicate()));
         return row.fields().stream().noneMatch(TextValues::isNumber)
                 && IntStream.range(0, row.fields().size())
                         .anyMatch(column -> sample.isTyped(column)
-                                && (isBracketed ? POSSIBLE_UNIT : UNIT).matcher(row.getField(column)).matches());
+                                && (isBracketed ? POSSIBLE_UNIT : UNIT)
+                                        .matcher(row.getField(column))
+                                        .matches());
     }
 
     static List<String> parseUnits(CsvRow row) {

@@ -14,7 +14,8 @@ final class UnsupportedTextFormats {
             "JSON",
             Pattern.compile("\\A\\s*+(\\[\\s*+[\\[{\"]|\\{\\s*+\")"),
             "YAML or a bulleted list",
-            Pattern.compile("\\A(%YAML.*+\\n)?(---\\n)?(([\\w ]++: *+\\n *+)?[-*] \\S.*+\\n( *+[-*] | ++[\\w ]++:|\\z)|[\\w ]++: *+\\n ++[\\w ]++:[ \\n])"),
+            Pattern.compile(
+                    "\\A(%YAML.*+\\n)?(---\\n)?(([\\w ]++: *+\\n *+)?[-*] \\S.*+\\n( *+[-*] | ++[\\w ]++:|\\z)|[\\w ]++: *+\\n ++[\\w ]++:[ \\n])"),
             "a wiki or RTF document",
             Pattern.compile("\\A\\s*+(\\{\\||\\{\\\\rtf|\\|\\|[^|\\n]++\\|\\||\\|===)"),
             "SQL",

@@ -36,7 +36,8 @@ public record TableFile(Path path, String name, @Nullable ByteString contents, S
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
-        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name); }
+        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name);
+    }
 
     public TableFile withFileName(@Nullable String originalName) {
         return new TableFile(path, name, contents, Objects.requireNonNullElse(originalName, fileName));
