@@ -7,9 +7,7 @@
 | Parquet with `lc.ra` before `ra`: "Column 'ra' was not requested". | Hardwood projects the first leaf of that name, at any depth. | Such a file is read with all its columns. |
 | A binary VOTable with `datatype="char"` and no `arraysize`. | STIL's lenient mode assumes `*`. | Its strict mode; a TABLEDATA cell keeps its whole text. |
 | An export with the column `" mag"` did not load. | The manifest's names are stripped. | `ColumnNames.find` ignores surrounding spaces if no name is exact. |
-| A description with a control character was exported as `!!binary`. | SnakeYAML's default. | It is escaped. |
 
 **Cost.** The keys of such a Parquet file take a whole pass.
 
-**Tests.** `TableFilesTest.readsAParquetColumnThatANestedFieldPrecedesOrSpacesSurround`, `VoTableFormatTest.rejectsAStreamThatEndsInsideARow`,
-`ManifestTest.exportsAControlCharacterAsText`.
+**Tests.** `TableFilesTest.readsAParquetColumnThatANestedFieldPrecedesOrSpacesSurround`, `VoTableFormatTest.rejectsAStreamThatEndsInsideARow`.

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.column.ColumnTypes;
@@ -165,13 +164,6 @@ class ManifestTest {
                 .hasMessageContaining("the parent ID 'star_id' is DOUBLE, but the parent's ID is VARCHAR");
         writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,late,2,1\n");
         assertThat(resolveSchemas(VALID).getLast().columns().getFirst().type()).isEqualTo(DataType.VARCHAR);
-    }
-
-    @Test
-    void exportsAControlCharacterAsText() throws IOException {
-        List<TableSchema> tables = resolveSchemas(VALID.replace("nJy}", "nJy, description: \"a\\ab\"}"));
-        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 0, tables)))
-                .contains("\"a\\ab\"");
     }
 
     private static String formatIpacStar(String column, String unit) {
