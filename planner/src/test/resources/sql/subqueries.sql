@@ -99,3 +99,5 @@ SELECT object_id, n, (SELECT mjd FROM detection d WHERE d.object_id = o.object_i
 SELECT (SELECT 5 FROM object ORDER BY 1 LIMIT 1) * (SELECT COUNT(*) FROM object p WHERE p.object_id IS NOT DISTINCT FROM o.object_id), COUNT(*) OVER (PARTITION BY tract) FROM visit v JOIN object o ON v.visit_id IS NOT NULL
 SELECT CASE WHEN EXISTS (SELECT 1 FROM visit WHERE CAST(visit_id AS VARCHAR) = label) THEN (SELECT airmass FROM visit WHERE visit_id = CAST(label AS INTEGER)) END FROM (SELECT CASE WHEN is_primary THEN CAST(flags AS VARCHAR) ELSE class END AS label FROM object) t
 =SELECT CASE WHEN is_primary THEN (SELECT airmass FROM visit WHERE visit_id = flags) END FROM object
+SELECT object_id, v.visit_id FROM (SELECT object_id, tract, CASE WHEN is_primary THEN CAST(flags AS VARCHAR) ELSE class END AS label FROM object) t LEFT JOIN visit v ON v.visit_id = tract AND CASE WHEN label < 'a' THEN CAST(label AS INTEGER) IN (SELECT visit_id * 2 FROM visit) END
+=SELECT object_id, v.visit_id FROM object LEFT JOIN visit v ON v.visit_id = tract AND is_primary AND flags % 2 = 0

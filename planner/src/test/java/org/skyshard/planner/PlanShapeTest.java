@@ -263,7 +263,9 @@ class PlanShapeTest implements PlanningContext {
         deg | `` | SELECT ra FROM object UNION ALL SELECT ra FROM visit UNION ALL SELECT NULL
         `` | pos.eq.ra | SELECT ra FROM object UNION ALL SELECT IN_UNIT(ra, 'arcsec') FROM visit
         `` | pos.eq.ra | SELECT ra FROM object FULL JOIN (SELECT IN_UNIT(ra, 'mas') AS ra FROM visit) v USING (ra)
-        deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        deg | `` | SELECT ra FROM object EXCEPT SELECT flux FROM object
+            deg | pos.eq.ra | SELECT ra FROM object UNION SELECT CAST(NULL AS DOUBLE) UNION SELECT 1.0
+            deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         deg | pos.ecliptic.lat | SELECT (SELECT TOP 1 ECLIPTIC_LATITUDE(ra, dec) FROM object)
         deg | pos;pos.frame | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         """)

@@ -110,6 +110,11 @@ class RandomFunctionTest {
                         1))
                 .containsExactly(0.0, 1.0, 2.0, 3.0, 4.0);
         assertThat(execute(
+                        "SELECT FLOOR(RAND() * 3) AS s FROM object GROUP BY FLOOR(RAND() * 3), s ORDER BY 1",
+                        PlannerOptions.DEFAULT,
+                        1))
+                .containsExactly(0.0, 1.0, 2.0);
+        assertThat(execute(
                         "SELECT FLOOR(RAND() * 2), FLOOR(RAND() * 2) FROM object GROUP BY 1, 2 ORDER BY 1, 2",
                         PlannerOptions.DEFAULT,
                         1))

@@ -24,7 +24,7 @@ import org.skyshard.executor.scan.SliceExecution.PipelineAddress;
 
 /**
  * One pass over a slice for a set of pipelines. Each batch of parent rows is followed by the batches of their children,
- * which end at parent boundaries, so that the parent's results serve all of them. Orphans come last.
+ * which end at parent boundaries unless one parent has too many, so that the parent's results serve all of them. Orphans come last.
  */
 final class ScanPass {
     /** Queries that read the same columns run one after another, while those are in the cache. */
@@ -35,6 +35,9 @@ final class ScanPass {
     private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
+
+    /** The children of one parent form one batch up to this multiple of the batch size, and are divided beyond it. */
+    private static final int MAXIMUM_BATCH_GROWTH = 4;
 
     private final int maximumBatchRowCount;
     private int batchRowCount;
@@ -194,7 +197,9 @@ final class ScanPass {
             while (endParent < parentCount && offsets[endParent + 1] - firstRow <= batchRowCount) {
                 endParent++;
             }
-            if (offsets[endParent] > firstRow) {
+            if (offsets[endParent] - firstRow > MAXIMUM_BATCH_GROWTH * batchRowCount) {
+                scanLargeParent(execution, child, firstParent, firstRow, offsets[endParent]);
+            } else if (offsets[endParent] > firstRow) {
                 child.mapping().setChildren(offsets, firstParent, endParent);
                 child.batch()
                         .setRange(
@@ -205,6 +210,18 @@ final class ScanPass {
             }
             firstParent = endParent;
         }
+    }
+
+    /** The batches have no runs, since a run must not continue in another batch. A coalesced batch would have some. */
+    private void scanLargeParent(SliceExecution execution, ChildCursor child, int parent, int firstRow, int endRow) {
+        endCoalescing(execution, child.table());
+        for (int row = firstRow; row < endRow; row += batchRowCount) {
+            int rowCount = Math.min(batchRowCount, endRow - row);
+            child.mapping().setSomeChildren(parent, rowCount);
+            child.batch().setRange(row, rowCount, null);
+            pushBatch(execution, child.table(), child.batch());
+        }
+        beginCoalescing(child.table());
     }
 
     private static void beginCoalescing(TableScan child) {

@@ -44,7 +44,7 @@ public final class SharedScanExecutor implements SharedScan {
     private BitSet activeIndexes = new BitSet();
     private long compilationNanos = System.nanoTime();
 
-    /** @param batchRowCount the most rows in a batch of a few queries, unless one parent has more children */
+    /** @param batchRowCount the most rows in a batch of a few queries, unless one parent has up to four times as many children */
     public SharedScanExecutor(int batchRowCount) {
         this.batchRowCount = batchRowCount;
     }

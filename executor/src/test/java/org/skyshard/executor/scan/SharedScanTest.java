@@ -172,6 +172,22 @@ class SharedScanTest {
         }
     }
 
+    @Test
+    void dividesTheChildrenOfALargeParentIntoBatches() {
+        RandomChunk chunk = new RandomChunk(new Random(1), 1500);
+        PlanNode root = createJoin(
+                createScan(CHILD),
+                createScan(PARENT),
+                createKeys(JoinType.LEFT, 0, 0).setParentKey(true));
+        Query query = Query.start(chunk, Stage.Kind.CHUNKS, root);
+
+        new SharedScanExecutor(64).execute(chunk, new Slice(PARENT, 0, 1500, true), List.of(query.instance()));
+
+        assertThat(chunk.largestReadCount).isLessThanOrEqualTo(64);
+        query.verifyOutput(new ReferenceExecutor(chunk).execute(root));
+        query.close();
+    }
+
     static IntStream getSeeds() {
         return IntStream.range(0, Integer.getInteger("skyshard.test.seedCount", 30));
     }

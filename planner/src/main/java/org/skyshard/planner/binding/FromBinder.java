@@ -259,14 +259,26 @@ final class FromBinder {
         // A subquery that depends on the right input is joined to it, which may make it lateral.
         RelationBuilder leftBuilder = new RelationBuilder(scope, left);
         RelationBuilder rightBuilder = new RelationBuilder(scope, right);
-        Map<Column, Scalar> values = new HashMap<>();
-        for (Column column : Scalars.getColumns(condition)) {
-            boolean usesRight =
-                    !Collections.disjoint(RelationBuilder.getDependencies(scope, column), right.getColumns());
-            values.put(column, (usesRight ? rightBuilder : leftBuilder).resolve(column));
+        Scalar resolved = resolveInInputs(condition, scope, leftBuilder, rightBuilder);
+        return Decorrelator.joinLateral(type, leftBuilder.getRelation(), rightBuilder.getRelation(), resolved);
+    }
+
+    /** A CASE over one input is resolved whole, so that its conditions guard its subqueries. */
+    private static Scalar resolveInInputs(Scalar value, Scope scope, RelationBuilder left, RelationBuilder right) {
+        if (!Scalars.referencesAny(value, scope.deferredValues.keySet())) {
+            return value;
         }
-        return Decorrelator.joinLateral(
-                type, leftBuilder.getRelation(), rightBuilder.getRelation(), Scalars.substitute(condition, values));
+        Set<Column> dependencies = RelationBuilder.getDependencies(scope, value);
+        boolean usesRight =
+                !Collections.disjoint(dependencies, right.getRelation().getColumns());
+        if (value instanceof Call call
+                && (call.function() != Function.CASE
+                        || (usesRight
+                                && !Collections.disjoint(
+                                        dependencies, left.getRelation().getColumns())))) {
+            return call.mapArguments(argument -> resolveInInputs(argument, scope, left, right));
+        }
+        return (usesRight ? right : left).resolve(value);
     }
 
     /** Resolves the RAND calls of {@code condition}, which have one value for each pair of rows. */

@@ -40,6 +40,7 @@ final class GroupingBinder {
     /** The keys that have RAND or a subquery, by their signatures. */
     private final Map<Scalar, Scalar> deferredKeys = new HashMap<>();
 
+    private final Set<Scalar> writtenOutKeys = new HashSet<>();
     private List<Set<Scalar>> groupingSets = List.of(Set.of());
 
     GroupingBinder(ExpressionBinder expressions, SelectList selectList) {
@@ -105,10 +106,13 @@ final class GroupingBinder {
         return key != null ? key : value instanceof Call call ? call.mapArguments(this::matchDeferredKeys) : value;
     }
 
-    /** A key that GROUP BY writes out equals an earlier one that is written alike. Two select list items stay two keys. */
+    /** A key that GROUP BY writes out equals any other that is written alike. Two select list items stay two keys. */
     private Scalar addKey(Scalar key, boolean isWrittenOut) {
         Scalar earlier = hasDeferredValue(key) ? deferredKeys.putIfAbsent(scope.createSignature(key), key) : null;
-        return isWrittenOut && earlier != null ? earlier : key;
+        if (isWrittenOut) {
+            writtenOutKeys.add(key);
+        }
+        return earlier != null && (isWrittenOut || writtenOutKeys.contains(earlier)) ? earlier : key;
     }
 
     private boolean hasDeferredValue(Scalar value) {

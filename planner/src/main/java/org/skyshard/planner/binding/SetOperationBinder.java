@@ -13,6 +13,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
@@ -85,15 +86,33 @@ final class SetOperationBinder {
                 fields.set(index, fields.get(index).withColumn(new Column(type), null));
             }
         }
-        List<List<Field>> tables = inputs.stream().map(BoundQuery::fields).toList();
+        // The rows of INTERSECT and EXCEPT are those of the first input.
+        List<BoundQuery> sources = call.getKind() == SqlKind.UNION ? inputs : inputs.subList(0, 1);
+        List<List<Field>> tables = sources.stream().map(BoundQuery::fields).toList();
         for (int index = 0; index < fields.size(); index++) {
-            int fieldIndex = index;
-            fields.set(
-                    index,
-                    FieldAnnotations.mergeFields(
-                            fields.get(index),
-                            tables.stream().map(table -> table.get(fieldIndex)).toList(),
-                            tables));
+            fields.set(index, FieldAnnotations.mergeFields(fields.get(index), getSourceFields(sources, index), tables));
+        }
+        return fields;
+    }
+
+    /** Returns each input's field at {@code index}. A constant without a unit has that of the others, as in a sum. */
+    private static List<Field> getSourceFields(List<BoundQuery> inputs, int index) {
+        String unit = inputs.stream()
+                .map(input -> input.fields().get(index).schema().unit())
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
+        List<Field> fields = new ArrayList<>();
+        for (BoundQuery input : inputs) {
+            Field field = input.fields().get(index);
+            boolean adoptsUnit = field.schema().unit().isEmpty()
+                    && input.relation() instanceof Relation.Project project
+                    && project.assignments().get(field.column()) instanceof Constant;
+            fields.add(
+                    adoptsUnit
+                            ? field.withAnnotations(
+                                    unit, field.schema().ucd(), field.schema().description(), field.position())
+                            : field);
         }
         return fields;
     }

@@ -51,6 +51,15 @@ public final class ParentMapping {
         rowCount = childOffsets[endParent] - firstRow;
     }
 
+    /** Describes a batch that holds {@code childCount} of the children of one row of the parent's batch. */
+    public void setSomeChildren(int parent, int childCount) {
+        reserveRuns(1);
+        runParents[0] = parent;
+        runOffsets[1] = childCount;
+        runCount = 1;
+        rowCount = childCount;
+    }
+
     /** Appends the selected rows of another mapping's batch to this one's. Orphans cannot be combined with other rows. */
     public void appendSelectedChildren(ParentMapping source, Selection rows) {
         reserveRuns(runCount + source.runCount);
